@@ -109,7 +109,7 @@ Result<> LogWriter::try_fold(LogReader& reader, Time now) {
   const std::size_t kept = limits_.most_runs / 2;
   if (!std::exchange(is_folding_, true)) reader.read_from(kept);
   for (;; unfolded_.reset()) {
-    if (const Result<> sound = check_ring(); !sound) return sound;
+    if (Result<> sound = check_ring(); !sound) return sound;
     if (!unfolded_) {
       const Result<std::optional<Bytes>> record = reader.try_next(now);
       if (!record) return fail(record.error());

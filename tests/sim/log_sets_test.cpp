@@ -196,6 +196,18 @@ TEST_F(LongCopies, AreNotStalledByADelayThatTheyDidNotCause) {
   EXPECT_GT(rate_so_far(), kSlow / 2);
 }
 
+TEST_F(LongCopies, GoOnBesideAStreamOfLargeMessages) {
+  boot(2, kSlow);
+  commit();
+  const std::string large(256 << 10, 'x');
+  const auto has_saved_beside_them = [&] {
+    while (rig->send(2, 1, as_bytes(large))) continue;
+    while (rig->receive(1)) continue;
+    return is_saved();
+  };
+  EXPECT_TRUE(rig->run_until(has_saved_beside_them, 10 * kSecond));
+}
+
 // A desk, or three usual stretches, hold a third of what is on its way there.
 TEST_F(LongCopies, BorrowMemoryForAFastLink) {
   boot(4, kFast);

@@ -49,7 +49,7 @@ bool PageAnswers::give(Session& session, Owed& owed) {
   PagePace& pace =
       paces_.try_emplace(session.peer, context_.tuning.logs, session.round_trip()).first->second;
   for (PageNumber& next = owed.ask.range.first; next != filled.end;) {
-    const std::size_t pages = session.has_room(lane) ? pace.take_pages(lane, context_.now) : 0;
+    const std::size_t pages = session.has_room(lane) ? pace.take_pages(context_.now) : 0;
     if (pages == 0) return false;
     const PageRange part{next, std::min(filled.end, next + pages)};
     next = part.end;

@@ -25,8 +25,10 @@ constexpr unsigned kRoundsToRegain = 24;
 void PagePace::follow(const Lane& lane, Time now) {
   due_ = kEndOfTime;
   Time sent_at = kLongAgo;
-  for (; !untimed_.empty() && untimed_.front().end <= lane.acked(); untimed_.pop_front())
-    sent_at = untimed_.front().at;
+  for (; !sent_.empty() && sent_.front().end <= lane.acked(); sent_.pop_front()) {
+    in_flight_ -= sent_.front().bytes;
+    if (sent_.front().end > untimed_until_) sent_at = sent_.front().at;
+  }
   if (sent_at <= cut_at_) return;
   const Time sample = std::max(now - sent_at, kMicrosecond);
   least_ = std::min(least_, sample);
@@ -62,8 +64,8 @@ void PagePace::end_round(Time now) {
   window_ = std::clamp(window_, kLeastWindow, kMostWindow);
 }
 
-std::size_t PagePace::take_pages(const Lane& lane, Time now) {
-  if (lane.kept() < window_ + window_ / 8 && free_at_ <= now)
+std::size_t PagePace::take_pages(Time now) {
+  if (in_flight_ < window_ + window_ / 8 && free_at_ <= now)
     return std::clamp<std::size_t>(window_ / kLeastRecords / kPageBytes, 1, kMostPagesInARecord);
   has_held_back_ = true;
   if (free_at_ > now) due_ = std::max(free_at_, now + kLeastGap);
@@ -74,7 +76,8 @@ std::size_t PagePace::take_pages(const Lane& lane, Time now) {
 void PagePace::note_sent(Lane& lane, std::size_t pages, Time now) {
   free_at_ = std::max(free_at_, now - std::max(least() / 8, 2 * kLeastGap)) +
              static_cast<Time>(pages * kPageBytes) * least() / static_cast<Time>(window_);
-  untimed_.push_back({lane.end(), now});
+  sent_.push_back({lane.end(), now, pages * kPageBytes});
+  in_flight_ += pages * kPageBytes;
   // It is then answered at once.
   lane.probe();
 }

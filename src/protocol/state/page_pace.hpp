@@ -21,10 +21,10 @@ class PagePace {
   // Call first, and whenever the lane may have had an answer.
   void follow(const Lane& lane, Time now);
   // For the next record. With 0, wait for an answer or for `due`.
-  std::size_t take_pages(const Lane& lane, Time now);
+  std::size_t take_pages(Time now);
   void note_sent(Lane& lane, std::size_t pages, Time now);
   // Nothing more waits. Answers will be seen late, and so cannot be timed.
-  void rest() { untimed_.clear(); }
+  void rest() { untimed_until_ = sent_.empty() ? 0 : sent_.back().end; }
 
   [[nodiscard]] Time due() const { return due_; }
   [[nodiscard]] Time used_at() const { return free_at_; }
@@ -33,6 +33,7 @@ class PagePace {
   struct Sent {
     std::uint64_t end = 0;  // In the lane.
     Time at = 0;
+    std::size_t bytes = 0;
   };
   // The answers of one round trip.
   struct Round {
@@ -46,7 +47,10 @@ class PagePace {
 
   const LogTuning& tuning_;
   std::size_t window_ = tuning_.first_window;
-  std::deque<Sent> untimed_;
+  std::deque<Sent> sent_;
+  std::size_t in_flight_ =
+      0;  // Of those. Large messages share the lane, and must not shut pages out.
+  std::uint64_t untimed_until_ = 0;
   Time guess_;
   Time least_ = kEndOfTime;
   std::optional<Round> round_;

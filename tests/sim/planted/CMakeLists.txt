@@ -253,7 +253,8 @@ hearsay_expect_test_fails(refused_ring_is_awaited refused_ring_is_awaited *Hides
 hearsay_expect_test_fails(hung_disk_is_awaited hung_disk_is_awaited *HoldsUpNoRead* "cannot be read")
 hearsay_expect_test_fails(gone_source_is_awaited gone_source_is_awaited *OnlyMachineHasGone
   "never ends")
-foreach(bug nothing_is_borrowed queues_are_ignored delay_is_always_own)
+foreach(bug gate_borrows_nothing desks_pull_nothing_ahead messages_fill_the_window
+    queues_are_ignored delay_is_always_own)
   hearsay_expect_test_fails(${bug} ${bug} LongCopies.* "FAILED")
 endforeach()
 foreach(bug progress_is_ignored no_member_grace repair_moves_all rehearsal_goes_on)

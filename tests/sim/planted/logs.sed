@@ -15,6 +15,7 @@ s/^      for \(const PageRange hole : file->second\.holes\) \{/& if (PLANTED("ho
 
 # in protocol/state/log_gate.cpp
 s/^      gap\.end = std::min\(gap\.end, one->in_ring\.first\);/if (!PLANTED("ring_not_awaited")) &/
+s/logs_\.take_wide_stretch\(run, gap\)/PLANTED("gate_borrows_nothing") ? nullptr : &/
 s/one->is_refused \&\& /&!PLANTED("refused_ring_is_awaited") \&\& /
 
 # in protocol/state/store_heads.cpp
@@ -25,8 +26,11 @@ s/newest >= get\.saved/(& || PLANTED("old_disk_is_proof"))/
 s/logs_\.is_hung\(\)/(& \&\& !PLANTED("hung_disk_is_awaited"))/
 s/const bool is_gone = source != context_\.self \&\& /&!PLANTED("gone_source_is_awaited") \&\& /
 
-# in protocol/state/log_store.cpp
-s/if \(!is_wide\(range\)/& || PLANTED("nothing_is_borrowed")/
+# in protocol/state/log_desks.cpp
+s/ahead\.size\(\) < kMostAhead/& \&\& !PLANTED("desks_pull_nothing_ahead")/
+
+# in protocol/state/page_answers.cpp
+s/session\.has_room\(lane\) \? pace/!(PLANTED("messages_fill_the_window") \&\& lane.kept() > 400'000) \&\& &/
 
 # in protocol/state/page_pace.cpp
 s/quickest - least_ <= allowed/& || PLANTED("queues_are_ignored")/
