@@ -49,6 +49,15 @@ TEST_F(TakingOver, AMachineThatBootsAsTheOldOneDiesNeedsLittleOverASecond) {
   EXPECT_TRUE(is_granted_within(1500 * kMillisecond));
 }
 
+TEST_F(TakingOver, OneNeighbourThatIsSlowToGiveTheOldMachineUpHoldsItUpLittle) {
+  power_off({kHeir});
+  rig.starve(rig.computers[kHome + 1], 90);
+  rig.run_for(5 * kSecond);
+  power_off({kHome});
+  boot_heir();
+  EXPECT_TRUE(is_granted_within(2 * kSecond));
+}
+
 TEST_F(TakingOver, AMachineThatBootsWaitsOutTheRestartOfTheOldOnesAgent) {
   power_off({kHeir});
   rig.run_for(5 * kSecond);

@@ -85,12 +85,11 @@ void Registrar::follow_touch() {
 }
 
 // An agent that has just started, woken or been reconnected hears the witnesses before the others.
-// It owes any machine as long a hearing as a settled agent gives. That will do once it has the
-// machine's link state, and nobody in reach has a link there.
+// It owes any machine as long a hearing as a settled agent gives. That will do if the link states
+// also show that the machine has gone.
 bool Registrar::would_have_heard(MachineId machine) const {
-  const bool is_out_of_reach = routes_.identity(machine).epoch != 0 && routes_.hops(machine) == 0;
-  return roster_.as_of() == context_.now &&
-         in_touch_since_ <= context_.now - (is_out_of_reach ? kHeardWithin : kLeastListening);
+  const Time hearing = routes_.is_deserted(machine) ? kHeardWithin : kLeastListening;
+  return roster_.as_of() == context_.now && in_touch_since_ <= context_.now - hearing;
 }
 
 Registrar::Step Registrar::move(const RecordedWorker& worker, const ApplicationForm& form) const {

@@ -56,6 +56,9 @@ class Routes {
   }
   // Those of these links whose machines have a way with none of them, and no last resort.
   [[nodiscard]] std::uint64_t needless(std::uint64_t places) const;
+  // Whether its link state is known, and no route leads there or most of its neighbours have given
+  // it up. One that is starved lists a dead link for seconds.
+  [[nodiscard]] bool is_deserted(MachineId machine) const;
   [[nodiscard]] Identity identity(MachineId machine) const { return states_.identity(machine); }
   // One more than the highest machine id that a link state names.
   [[nodiscard]] std::size_t machine_limit() const { return paths_.size(); }
