@@ -44,40 +44,40 @@ The price is that a reader of Go or Python must open a C++ header for a call's f
 | internals/benchmark-method | 2,986 | 878 |
 | internals/formats/difference | 1,497 | 991 |
 | internals/formats/disk | 1,962 | 1,479 |
-| internals/formats/log | 801 | 623 |
+| internals/formats/log | 801 | 651 |
 | internals/formats/owners | 198 | 198 |
-| internals/formats/record | 2,320 | 2,156 |
+| internals/formats/record | 2,320 | 2,168 |
 | internals/formats/shared-memory | 2,996 | 1,254 |
 | internals/formats/snapshot | 643 | 643 |
-| internals/formats/wire | 5,408 | 5,391 |
+| internals/formats/wire | 5,408 | 5,404 |
 | internals/glossary | 393 | 248 |
-| internals/how-it-works | 2,705 | 1,278 |
-| internals/testing | 2,773 | 860 |
-| known-issues | 941 | 941 |
+| internals/how-it-works | 2,705 | 1,308 |
+| internals/testing | 2,773 | 869 |
+| known-issues | 941 | 919 |
 | promises | 1,172 | 1,172 |
 | reference/README | 219 | 72 |
 | reference/api | 1,247 | 632 |
 | reference/c | 311 | 141 |
 | reference/cli | 1,817 | 402 |
 | reference/configuration | 1,856 | 1,220 |
-| reference/faults | 1,695 | 1,582 |
+| reference/faults | 1,695 | 1,584 |
 | reference/go | 368 | 229 |
 | reference/install | 648 | 429 |
 | reference/interface-times | 1,928 | 0 |
-| reference/joining | 1,450 | 821 |
+| reference/joining | 1,450 | 833 |
 | reference/kubernetes | 450 | 363 |
 | reference/limits | 915 | 530 |
-| reference/logs | 624 | 433 |
+| reference/logs | 624 | 398 |
 | reference/messages | 1,667 | 897 |
-| reference/monitoring | 4,000 | 2,559 |
+| reference/monitoring | 4,000 | 2,575 |
 | reference/operations | 3,605 | 1,989 |
 | reference/python | 657 | 361 |
 | reference/questions | 1,767 | 1,012 |
 | reference/state | 1,430 | 806 |
-| reference/symptoms | 1,527 | 871 |
+| reference/symptoms | 1,527 | 870 |
 | running | 1,345 | 1,338 |
 | tutorial | 1,664 | 1,598 |
-| **All of docs/** | **62,088** | **39,417** |
-| The same, without table bars and other bare marks | 55,682 | 35,511 |
-| The README | 780 | 788 |
-| The changelog | 5,453 | 1,658 |
+| **All of docs/** | **62,088** | **39,481** |
+| The same, without table bars and other bare marks | 55,682 | 35,571 |
+| The README | 780 | 808 |
+| The changelog | 5,453 | 1,745 |
