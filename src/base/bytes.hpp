@@ -32,6 +32,34 @@ inline void copy_bytes(Bytes from, std::byte* to) {
   if (!from.empty()) std::memmove(to, from.data(), from.size());
 }
 
+inline constexpr std::size_t kLongestVarint = 10;
+
+// Writes as a `Buffer` does, into room that is known to be there. A byte that is stored could be a
+// part of any object, so a buffer's own fields are loaded again after each. This one's are not.
+class Cursor {
+ public:
+  explicit Cursor(std::byte* place) : place_(place) {}
+
+  [[nodiscard]] std::byte* place() const { return place_; }
+  template <class T>
+  [[gnu::always_inline]] void fixed(T value) {
+    std::memcpy(place_, &value, sizeof value);
+    place_ += sizeof value;
+  }
+  [[gnu::always_inline]] void byte(unsigned value) { fixed(static_cast<std::uint8_t>(value)); }
+  [[gnu::always_inline]] void varint(std::uint64_t value) {
+    for (; value >= 0x80; value >>= 7) byte(static_cast<unsigned>(value | 0x80));
+    byte(static_cast<unsigned>(value));
+  }
+  // The step from `from` to `to`, in either direction, modulo 2^64.
+  [[gnu::always_inline]] void step(std::uint64_t from, std::uint64_t to) {
+    varint(zigzag(static_cast<std::int64_t>(to - from)));
+  }
+
+ private:
+  std::byte* place_;
+};
+
 // A queue of bytes: appended at the back, dropped from the front. It keeps its memory, so a
 // buffer in steady use allocates nothing. Offsets count from the front.
 class Buffer {
@@ -75,14 +103,17 @@ class Buffer {
     commit(sizeof value);
   }
   void byte(unsigned value) { fixed(static_cast<std::uint8_t>(value)); }
-  void varint(std::uint64_t value) {
-    std::byte* out = prepare(10);
-    std::size_t length = 0;
-    for (; value >= 0x80; value >>= 7) out[length++] = static_cast<std::byte>(value | 0x80);
-    out[length++] = static_cast<std::byte>(value);
-    commit(length);
+  // Calls `write(cursor)`, which may put so many fields, none longer than a varint can be.
+  template <class Write>
+  [[gnu::always_inline]] void compose(std::size_t fields, Write write) {
+    std::byte* const start = prepare(fields * kLongestVarint);
+    Cursor cursor(start);
+    write(cursor);
+    commit(static_cast<std::size_t>(cursor.place() - start));
   }
-  // The step from `from` to `to`, in either direction, modulo 2^64.
+  void varint(std::uint64_t value) {
+    compose(1, [value](Cursor& out) { out.varint(value); });
+  }
   void step(std::uint64_t from, std::uint64_t to) {
     varint(zigzag(static_cast<std::int64_t>(to - from)));
   }
@@ -164,10 +195,11 @@ class Reader {
   }
   std::uint8_t byte() { return fixed<std::uint8_t>(); }
   std::uint64_t varint() {
-    constexpr std::size_t kLongest = 10;
     const Bytes rest = rest_;
     std::uint64_t value = 0;
-    for (std::size_t length = 0; length < std::min(rest.size(), kLongest); ++length) {
+#pragma GCC unroll 10
+    for (std::size_t length = 0; length < kLongestVarint; ++length) {
+      if (length == rest.size()) break;
       const auto next = std::to_integer<std::uint64_t>(rest[length]);
       value |= (next & 0x7f) << 7 * length;
       if (next >= 0x80) continue;

@@ -17,23 +17,23 @@ class PackedOutcomes {
   // So that adding this many cannot fail for want of memory.
   void reserve(std::size_t count) { bytes_.prepare(count * kMostBytes); }
 
-  void add(const Outcome& outcome) {
-    reserve(1);
-    const std::size_t head = bytes_.size();
-    bytes_.byte(static_cast<unsigned>(outcome.fate) | static_cast<unsigned>(outcome.last.track)
-                                                          << 4);
-    bytes_.byte(0);
+  [[gnu::flatten]] void add(const Outcome& outcome) {
+    std::byte* const head = bytes_.prepare(kMostBytes);
+    Cursor out(head + 2);
     unsigned differing = 0;
     unsigned bit = 1;
     Outcome copy = outcome;
     for_each_field(newest_, copy, [&](std::uint64_t field, std::uint64_t expected) {
       if (field != expected) {
         differing |= bit;
-        bytes_.step(expected, field);
+        out.step(expected, field);
       }
       bit *= 2;
     });
-    bytes_.patch(head + 1, static_cast<std::uint8_t>(differing));
+    head[0] = static_cast<std::byte>(static_cast<unsigned>(outcome.fate) |
+                                     static_cast<unsigned>(outcome.last.track) << 4);
+    head[1] = static_cast<std::byte>(differing);
+    bytes_.commit(static_cast<std::size_t>(out.place() - head));
     newest_ = outcome.last;
     ++count_;
   }
@@ -65,7 +65,8 @@ class PackedOutcomes {
 
   // What is expected of a field depends only on those before it.
   template <class Visit>
-  static void for_each_field(const MessageId& before, Outcome& outcome, Visit visit) {
+  [[gnu::always_inline]] static void for_each_field(const MessageId& before, Outcome& outcome,
+                                                    Visit visit) {
     auto& [first, last, fate] = outcome;
     visit(first.sender, before.sender);
     visit(first.receiver, before.receiver);

@@ -124,23 +124,21 @@ class DirtyAmong {
 
   [[nodiscard]] bool any() const {
     std::uint64_t all = 0;
+#pragma GCC unroll 16
     for (const auto& word : summary_) all |= word.load(std::memory_order_acquire);
     return all != 0;
   }
 
   // Starts loading what `drain` will change.
   void expect_drain() const {
-    if (!any()) return;
-    for (std::size_t top = 0; top < summary_.size(); ++top) {
+    for_each_bit(tops(), [&](std::size_t top) {
       for_each_bit(summary_[top].load(std::memory_order_relaxed),
                    [&](std::size_t middle) { expect((top * 64 + middle) * 64); });
-    }
+    });
   }
   template <class Visit>
   void drain(Visit visit) {
-    if (!any()) return;
-    for (std::size_t top = 0; top < summary_.size(); ++top) {
-      if (summary_[top].load(std::memory_order_relaxed) == 0) continue;
+    for_each_bit(tops(), [&](std::size_t top) {
       const std::uint64_t marked = summary_[top].exchange(0);
       // An exchange waits for its line before the next can ask for its own.
       for_each_bit(marked, [&](std::size_t middle) { expect((top * 64 + middle) * 64); });
@@ -149,10 +147,22 @@ class DirtyAmong {
         if (word >= words_.size()) return;
         for_each_bit(words_[word].exchange(0), [&](std::size_t bit) { visit(word * 64 + bit); });
       });
-    }
+    });
   }
 
  private:
+  // The words of the summary that have a mark. In most fleets only the first can.
+  [[nodiscard]] std::uint64_t tops() const {
+    std::uint64_t later = 0;
+#pragma GCC unroll 16
+    for (std::size_t top = 1; top < summary_.size(); ++top)
+      later |= summary_[top].load(std::memory_order_acquire);
+    std::uint64_t tops = summary_[0].load(std::memory_order_acquire) != 0 ? 1 : 0;
+    for (std::size_t top = 1; later != 0 && top < summary_.size(); ++top)
+      tops |= std::uint64_t{summary_[top].load(std::memory_order_relaxed) != 0} << top;
+    return tops;
+  }
+
   alignas(64) std::array<std::atomic<std::uint64_t>, (Ids + 4095) / 4096> summary_;
   std::array<std::atomic<std::uint64_t>, (Ids + 63) / 64> words_;
 };

@@ -122,7 +122,7 @@ class Mailbox {
   }
   // Empty if there is none. One that is folded comes as a copy, which is only for reading, and
   // lasts until this thread asks for another such.
-  [[nodiscard]] Contact contact(std::size_t worker) const {
+  [[nodiscard, gnu::always_inline]] Contact contact(std::size_t worker) const {
     const ContactSlot shown = shown_slot(worker);
     if (shown == kContactFolded) [[unlikely]]
       return unfolded_copy(worker);

@@ -23,6 +23,7 @@ class BlockSet {
     words_[block / 64] = (words_[block / 64] & ~bit(block)) | (is_member ? bit(block) : 0);
   }
   BlockSet& operator|=(const BlockSet& other) {
+#pragma GCC unroll 16
     for (std::size_t word = 0; word < words_.size(); ++word) words_[word] |= other.words_[word];
     return *this;
   }

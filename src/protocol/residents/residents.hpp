@@ -78,7 +78,7 @@ class Residents {
   }
 
  private:
-  [[nodiscard]] Port* port(std::size_t worker, Track track) const {
+  [[nodiscard, gnu::always_inline]] Port* port(std::size_t worker, Track track) const {
     Resident* resident = find(worker);
     if (resident == nullptr) return nullptr;
     // Hints come this way too, and must not wait for the resident's own memory.

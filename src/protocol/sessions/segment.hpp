@@ -56,29 +56,33 @@ struct Segment {
   Piece piece;
 
   // All but the piece's data, which follows.
-  void put_head(Buffer& out) const {
+  void put_head(Buffer& buffer) const {
     const bool reassembles = ack.granted > ack.received || !ack.ranges.empty();
-    out.fixed(tag);
-    out.varint(generation);
-    out.byte(lane % 2 | static_cast<unsigned>(piece.urgency) << 1 | (ack.echo ? kEchoes : 0) |
-             (ack.echo && ack.echo->met_queue ? kMetQueue : 0) | (reassembles ? kReassembles : 0) |
-             (piece.wanted != 0 ? kWants : 0) | (ack.credit != 0 ? kCredits : 0));
-    if (ack.credit != 0) out.varint(ack.credit / kCreditUnit);
-    out.varint(ack.received);
-    out.varint(ack.allowance / kAllowanceUnit);
-    if (ack.echo) {
-      out.fixed(ack.echo->timestamp);
-      out.varint(static_cast<std::uint64_t>(ack.echo->held / kHeldUnit));
-    }
+    buffer.compose(8, [&](Cursor& out) {
+      out.fixed(tag);
+      out.varint(generation);
+      out.byte(lane % 2 | static_cast<unsigned>(piece.urgency) << 1 | (ack.echo ? kEchoes : 0) |
+               (ack.echo && ack.echo->met_queue ? kMetQueue : 0) |
+               (reassembles ? kReassembles : 0) | (piece.wanted != 0 ? kWants : 0) |
+               (ack.credit != 0 ? kCredits : 0));
+      if (ack.credit != 0) out.varint(ack.credit / kCreditUnit);
+      out.varint(ack.received);
+      out.varint(ack.allowance / kAllowanceUnit);
+      if (ack.echo) {
+        out.fixed(ack.echo->timestamp);
+        out.varint(static_cast<std::uint64_t>(ack.echo->held / kHeldUnit));
+      }
+    });
     if (reassembles) {
-      out.varint(std::max(ack.granted, ack.received) - ack.received);
-      out.varint(ack.ranges.size());
-      out.append(ack.ranges);
+      buffer.varint(std::max(ack.granted, ack.received) - ack.received);
+      buffer.sized(ack.ranges);
     }
     if (piece.urgency == Urgency::no_piece) return;
-    out.fixed(piece.timestamp);
-    out.varint(piece.offset);
-    if (piece.wanted != 0) out.varint(piece.wanted - piece.offset);
+    buffer.compose(3, [&](Cursor& out) {
+      out.fixed(piece.timestamp);
+      out.varint(piece.offset);
+      if (piece.wanted != 0) out.varint(piece.wanted - piece.offset);
+    });
   }
 
   static Segment take(Reader& in) {

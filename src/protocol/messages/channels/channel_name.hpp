@@ -14,7 +14,8 @@ struct ChannelName {
   StoredWorker receiver = 0;
   Track track = Track::ordinary;
 
-  void put(Buffer& out) const {
+  // In three fields, to a `Buffer` or a `Cursor`.
+  void put(auto& out) const {
     out.fixed(sender);
     out.fixed(receiver);
     out.byte(static_cast<unsigned>(track));

@@ -41,16 +41,18 @@ struct RunHeader {
   // go another way, and one from a starved agent can be seconds older than the messages beside it.
   Time alive_at = 0;
 
-  void put(Buffer& out) const {
-    name.put(out);
-    out.fixed(binding);
-    out.step(binding, first.incarnation);
-    out.varint(first.number);
-    out.byte(static_cast<unsigned>(knowledge) | (leads ? 4U : 0U) | (resent ? 8U : 0U) |
-             (request ? 16U : 0U) | (expiring ? 32U : 0U) | (tallied ? 64U : 0U) |
-             (alive_at > 0 ? 128U : 0U));
-    if (alive_at > 0) out.varint(static_cast<std::uint64_t>(alive_at / kAliveUnit));
-    if (request) out.fixed(*request);
+  void put(Buffer& buffer) const {
+    buffer.compose(9, [this](Cursor& out) {
+      name.put(out);
+      out.fixed(binding);
+      out.step(binding, first.incarnation);
+      out.varint(first.number);
+      out.byte(static_cast<unsigned>(knowledge) | (leads ? 4U : 0U) | (resent ? 8U : 0U) |
+               (request ? 16U : 0U) | (expiring ? 32U : 0U) | (tallied ? 64U : 0U) |
+               (alive_at > 0 ? 128U : 0U));
+      if (alive_at > 0) out.varint(static_cast<std::uint64_t>(alive_at / kAliveUnit));
+      if (request) out.fixed(*request);
+    });
   }
   static RunHeader take(Reader& in) {
     RunHeader run;
@@ -92,12 +94,14 @@ struct MessageHead {
     return static_cast<Time>(std::min(sent, in_units(kEndOfTime / 4))) * kSentUnit;
   }
 
-  void put(Buffer& out, const MessageHead& last, bool expiring) const {
-    out.step(last.event, event);
-    out.step(last.send_count, send_count);
-    out.step(last.sent, sent);
-    if (expiring) out.step(last.expiry, expiry);
-    out.varint(length << Label::kBits | label);
+  void put(Buffer& buffer, const MessageHead& last, bool expiring) const {
+    buffer.compose(5, [&](Cursor& out) {
+      out.step(last.event, event);
+      out.step(last.send_count, send_count);
+      out.step(last.sent, sent);
+      if (expiring) out.step(last.expiry, expiry);
+      out.varint(length << Label::kBits | label);
+    });
   }
   static MessageHead take(Reader& in, const MessageHead& last, bool expiring, std::size_t longest) {
     MessageHead head{in.step(last.event), in.step(last.send_count), in.step(last.sent),

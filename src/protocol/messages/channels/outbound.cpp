@@ -309,7 +309,11 @@ bool Outbound::send_round(Session& session, ReadyChannels& channels, const Lane&
   };
   // After an outage a thousand may wait, and each acknowledgement makes room for only a few.
   const std::size_t likely = session.takes_runs(lane) ? lane.credit() / kUsualRunBytes : 0;
-  Lookahead ahead(std::min(ready.size(), likely), hint(kPlaces), hint(kChannel), hint(kDeparture),
+  const std::size_t hinted = std::min(ready.size(), likely);
+  // A few that have only just become ready are in the cache, but for their payloads.
+  const bool are_warm = hinted <= kMostExpected && !session.user_waits_for_room;
+  for (std::size_t index = 0; are_warm && index < hinted; ++index) hint(kRestOfDeparture)(index);
+  Lookahead ahead(are_warm ? 0 : hinted, hint(kPlaces), hint(kChannel), hint(kDeparture),
                   hint(kRestOfDeparture),
                   backlog_hint(residents_, ready, std::identity(), backlogs, unsent));
   std::size_t visited = 0;
