@@ -26,6 +26,48 @@ class Canvassing : public Asking {
   }
 };
 
+// Machine 4 follows the subject, whose readers are all skipped once eight others have read more.
+class OutrankedReaders : public Asking {
+ protected:
+  OutrankedReaders() {
+    for (Computer& computer : rig.computers) computer.tuning.answers.most_workers_read_whole = 0;
+  }
+  void outrank_the_first() {
+    pass_on(kSubject, {kFirst, 2, 3, 4, 6, 7, 8, 9, 11, 12, 13, 14, 16, 17});
+    rig.run_for(3 * kSecond);
+  }
+  bool comes_to_name(WorkerId reader, const FreshestOptions& options = {}) {
+    const auto names_it = [&] {
+      const Freshest answer = observe(4, options);
+      return answer.coverage.reliable && !answer.readers.empty() &&
+             answer.readers[0].worker == reader;
+    };
+    return rig.run_until(names_it, 3 * kSecond, 10 * kMillisecond);
+  }
+
+  static constexpr WorkerId kFirst = 1;
+};
+
+TEST_F(OutrankedReaders, AreFoundOnceTheyReadAgain) {
+  outrank_the_first();
+  // Only the first and the last are nominated.
+  for (const WorkerId reader : {2U, kFirst, 3U}) {
+    ASSERT_TRUE(rig.send(kSubject, reader, {}));
+    rig.run_for(2 * kMillisecond);
+  }
+  rig.run_for(2 * kSecond);
+  for (const WorkerId reader : {2U, kFirst, 3U}) ASSERT_TRUE(rig.receive(reader));
+  const Ids last{3};
+  EXPECT_TRUE(comes_to_name(kFirst, {.exclude = last}));
+}
+
+TEST_F(OutrankedReaders, AreFoundOnceTheLaterOnesAreLost) {
+  outrank_the_first();
+  for (const WorkerId reader : {3, 4, 6, 7, 8, 9, 11, 12, 13, 14, 16, 17}) crash(reader);
+  EXPECT_TRUE(comes_to_name(2));
+  EXPECT_EQ(ids_of(observe(4).readers), (Ids{2, kFirst}));
+}
+
 TEST_F(Canvassing, AnExactAnswerHasWhatNobodyWasNominatedFor) {
   pass_on(kSubject, {1});
   ASSERT_TRUE(rig.send(kSubject, 2, {}));

@@ -13,6 +13,7 @@ void LateReads::take(MachineId clerk, const CanvassQuestion& question) {
   const auto bar = std::ranges::find(question.bars, true, &Bar::awaits_reads);
   if (bar == question.bars.end()) return;
   for (const auto& reader : residents_) {
+    if (reader->ordinary.inbox.is_outranked(question.subject)) continue;
     const Contact contact = reader->mailbox.contact(question.subject);
     const Mark read = contact.read.load().mark;
     if (read.incarnation > bar->incarnation || read >= contact.accepted.load().mark) continue;

@@ -12,6 +12,35 @@ bool allocate_superseded(const Context& context, std::size_t block) {
   return use == BlockUse::in_use;
 }
 
+void expect_cell(const Resident& resident, WorkerId subject) {
+  const Row& row = resident.row.row();
+  if (subject / kBlockCells >= row.blocks()) return;
+  prefetch_line(&row.lows(subject / kBlockCells).cells[subject % kBlockCells]);
+  prefetch_line(&row.highs(subject / kBlockCells));
+}
+
+// Whether its readings can add nothing to an answer, alive or not, until another letter comes.
+bool is_outranked(const Resident& resident, const CanvassQuestion& question) {
+  const auto is_below = [&](Incarnation about, std::uint64_t event, std::uint64_t send_count) {
+    const auto bar = std::ranges::find(question.bars, about, &Bar::incarnation);
+    return about == 0 || (bar != question.bars.end() && !bar->is_narrow && event <= bar->event &&
+                          send_count <= bar->send_count);
+  };
+  const Contact contact = resident.mailbox.contact(question.subject);
+  const Reading read = contact.read.load();
+  if (read.mark < contact.accepted.load().mark) return false;
+  if (read.reader == 0) return true;
+  bool is_so = is_below(read.mark.incarnation, read.event, read.send_count);
+  std::array earlier{contact.read_earlier.last.load(), contact.read_earlier.before_last.load()};
+  for (EarlierReading& one : earlier) {
+    is_so &= is_below(one.of.incarnation, one.event, one.send_count);
+    if (one.reader != resident.permit().incarnation) one = {};
+  }
+  for_each_dropped(read.mark.incarnation, earlier[0].of, earlier[1].of,
+                   [&](Incarnation, Incarnation) { is_so = false; });
+  return is_so;
+}
+
 }  // namespace
 
 OwnClaims::OwnClaims(Context& context, const Roster& roster, const Residents& residents)
@@ -90,7 +119,7 @@ void OwnClaims::remember(const Resident* knower, WorkerId subject, Stamp stamp,
 }
 
 // Appends the worker's claims, one for each incarnation of it and of the subject, and its lapses.
-void OwnClaims::gather(const Resident& resident, WorkerId subject) {
+void OwnClaims::gather(const Resident& resident, WorkerId subject, bool with_readings) {
   const Stamp known = resident.row.row().get(subject);
   if (!known.known() || resident.id == subject) return;
   const Incarnation life = resident.permit().incarnation;
@@ -124,6 +153,7 @@ void OwnClaims::gather(const Resident& resident, WorkerId subject) {
         add(life, {place.of.incarnation, knower.event}, 0);
     }
   }
+  if (!with_readings) return;
   const Contact contact = resident.mailbox.contact(subject);
   // The worker stores these in the other order, so none is missed on its way down.
   const Reading read = contact.read.load();
@@ -207,21 +237,78 @@ void OwnClaims::choose(const Bar& bar, Extract& into) {
     into.parts.pop_back();
 }
 
+// Each worker's memory is far from the others', so each step is taken for all before the next.
+void OwnClaims::gather_from_all(WorkerId subject) {
+  for (const auto& resident : residents_) {
+    resident->ordinary.contacts.expect_slot(subject);
+    expect_cell(*resident, subject);
+  }
+  for (const auto& resident : residents_) resident->mailbox.expect_readings(subject);
+  for (const auto& resident : residents_) gather(*resident, subject);
+}
+
+// Returns whether none has fallen, or gone. A narrow bar also asks for what is below it.
+bool OwnClaims::raise_heights(const CanvassQuestion& question) {
+  std::array<Height, kGenerations>& heights = heights_[question.subject];
+  const bool have_risen = std::ranges::all_of(heights, [&](const Height& last) {
+    const auto bar = std::ranges::find(question.bars, last.incarnation, &Bar::incarnation);
+    return last.incarnation == 0 ||
+           (bar != question.bars.end() && !bar->is_narrow && bar->event >= last.event &&
+            bar->send_count >= last.send_count);
+  });
+  heights = {};
+  std::ranges::transform(question.bars, heights.begin(), [](const Bar& bar) {
+    return Height{bar.incarnation, bar.event, bar.send_count};
+  });
+  return have_risen;
+}
+
+// Whether its row, or what that has superseded, may give a claim that the question asks for.
+bool OwnClaims::is_known_above(const Resident& resident, const CanvassQuestion& question) const {
+  const Stamp known = resident.row.row().get(question.subject);
+  const auto bar = std::ranges::find(question.bars, known.incarnation, &Bar::incarnation);
+  if (bar == question.bars.end() || bar->is_narrow || known.event > bar->event) return true;
+  return std::ranges::any_of(superseded_, [&](const Superseded& place) {
+    return place.of.incarnation != 0 && std::ranges::any_of(place.best, [&](const auto& knower) {
+             return knower.worker == resident.id;
+           });
+  });
+}
+
+// A look at a contact is several misses, and few workers have read anything since the last
+// question.
+void OwnClaims::gather_above(const CanvassQuestion& question) {
+  const WorkerId subject = question.subject;
+  const bool have_risen = raise_heights(question);
+  readers_.clear();
+  for (const auto& resident : residents_) {
+    expect_cell(*resident, subject);
+    if (!have_risen) resident->ordinary.inbox.set_outranked(subject, false);
+    if (resident->ordinary.inbox.is_outranked(subject)) continue;
+    resident->ordinary.contacts.expect_slot(subject);
+    readers_.push_back(resident.get());
+  }
+  for (const Resident* reader : readers_) reader->mailbox.expect_readings(subject);
+  for (Resident* reader : readers_)
+    reader->ordinary.inbox.set_outranked(subject, is_outranked(*reader, question));
+  for (const auto& resident : residents_) {
+    const bool with_readings = !resident->ordinary.inbox.is_outranked(subject);
+    if (with_readings || is_known_above(*resident, question))
+      gather(*resident, subject, with_readings);
+  }
+}
+
 void OwnClaims::answer(const CanvassQuestion& question, Extract& into) {
   const WorkerId subject = question.subject;
   claims_.clear();
   lapses_.clear();
   superseded_ = superseded(subject);
-  // Each worker's memory is far from the others', so each step is taken for all before the next.
-  for (const auto& resident : residents_) {
-    resident->ordinary.contacts.expect_slot(subject);
-    if (const Row& row = resident->row.row(); subject / kBlockCells < row.blocks()) {
-      prefetch_line(&row.lows(subject / kBlockCells).cells[subject % kBlockCells]);
-      prefetch_line(&row.highs(subject / kBlockCells));
-    }
+  if (residents_.size() > context_.tuning.answers.most_workers_read_whole && !question.is_first &&
+      !roster_.is_retired(subject)) {
+    gather_above(question);
+  } else {
+    gather_from_all(subject);
   }
-  for (const auto& resident : residents_) resident->mailbox.expect_readings(subject);
-  for (const auto& resident : residents_) gather(*resident, subject);
   into.start(subject, Extract::Kind::answer);
   Omissions& omissions = into.canvass.omissions;
   const auto is_asked = [&](Incarnation one) {

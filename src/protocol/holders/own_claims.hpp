@@ -60,22 +60,38 @@ class OwnClaims {
     bool is_of_reading = false;
   };
 
+  // As in `Bar`.
+  struct Height {
+    Incarnation incarnation = 0;
+    std::uint64_t event = 0;
+    std::uint64_t send_count = 0;
+  };
+
   void note_superseded(const Row& row, WorkerId subject, Stamp stamp);
   void remember(const Resident* knower, WorkerId subject, Stamp stamp,
                 SupersededPlaces& places) const;
   [[nodiscard]] SupersededPlaces superseded(WorkerId subject) const;
-  void gather(const Resident& resident, WorkerId subject);
+  void gather(const Resident& resident, WorkerId subject, bool with_readings = true);
+  void gather_from_all(WorkerId subject);
+  bool raise_heights(const CanvassQuestion& question);
+  [[nodiscard]] bool is_known_above(const Resident& resident,
+                                    const CanvassQuestion& question) const;
+  void gather_above(const CanvassQuestion& question);
   void choose(const Bar& bar, Extract& into);
 
   Context& context_;
   const Roster& roster_;
   const Residents& residents_;
   SparseTable<Dating> datings_;
+  // The bars of each subject's last question. An inbox that calls the subject outranked has no
+  // letter of it unread, and its worker has read nothing above these.
+  SparseTable<std::array<Height, kGenerations>> heights_;
   // The rest are of the subject in hand.
   SupersededPlaces superseded_{};
   std::vector<OwnClaim> claims_;
   std::vector<Lapse> lapses_;
   std::vector<Holding> chosen_;
+  std::vector<Resident*> readers_;
 };
 
 }  // namespace hearsay

@@ -218,6 +218,7 @@ void Inbox::publish(WorkerId sender, Mark last, std::uint64_t count) {
   state_.staged = Staged::none;
   mailbox_.port->inbox.store(state_);
   mailbox_.contact(sender).accepted.store(state_.last);
+  set_outranked(sender, false);
 }
 
 void Inbox::follow_reader() {

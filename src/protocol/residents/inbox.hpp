@@ -3,6 +3,7 @@
 #pragma once
 
 #include "protocol/common/context.hpp"
+#include "protocol/common/worker_set.hpp"
 #include "protocol/residents/room_grants.hpp"
 #include "protocol/residents/spill_end.hpp"
 
@@ -15,6 +16,14 @@ class Inbox {
 
   [[nodiscard]] bool has_room(std::size_t payload_bytes);
   [[nodiscard]] QueueLevel level();
+  // A note about a sender, which lasts until its next letter is published. See `OwnClaims`.
+  [[nodiscard]] bool is_outranked(WorkerId sender) const {
+    return sender / kBlockCells < outranked_.blocks() && outranked_.has(sender);
+  }
+  void set_outranked(WorkerId sender, bool is_so) {
+    if (is_so) outranked_.grow(context_.columns);
+    if (is_so != is_outranked(sender)) is_so ? outranked_.add(sender) : outranked_.remove(sender);
+  }
   // Starts loading what `append` and `publish` will change.
   void expect_letter() const {
     prefetch_to_write(mailbox_.inbox + state_.tail % mailbox_.geometry.inbox_bytes,
@@ -132,6 +141,7 @@ class Inbox {
   WorkerId worker_;
   InboxState state_;
   QueueStart start_;
+  WorkerSet outranked_;
   std::uint64_t head_;
   // In serial numbers. The letters after the second and up to the third were confirmed.
   std::uint64_t published_ = 0;

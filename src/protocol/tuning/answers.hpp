@@ -35,6 +35,8 @@ struct AnswerTuning {
   std::size_t most_columns_in_full = 256;
   // A clerk's budget pays for asking one machine in this time.
   Time canvass_time_per_ask = 2 * kMillisecond;
+  // A machine with more workers notes whose readings a canvass has outranked, and skips those.
+  std::size_t most_workers_read_whole = 16;
   // If a canvass costs more than this, those that can wait begin only at its multiples on the
   // fleet's clock. All clerks' then share their frames.
   Time canvass_round = 200 * kMillisecond;

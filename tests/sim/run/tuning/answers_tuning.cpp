@@ -9,6 +9,8 @@ void vary(AnswerTuning& tuning, Random& random) {
   if (random.one_in(2)) tuning.most_columns_unshared = 0;
   // Standings and rows go only where someone asks.
   if (random.one_in(2)) tuning.most_columns_in_full = 0;
+  // Canvasses skip outranked readers, as on a dense machine.
+  if (tuning.restated_per_second == 1) tuning.most_workers_read_whole = 0;
   // Rows do not fit.
   if (random.one_in(2)) tuning.most_arena_bytes = (3 << 10) + 4096 * random.below(8);
   // Canvasses are cheap.
