@@ -143,8 +143,8 @@ bool SetUpkeep::is_handing_over(WorkerId subject) const {
 // saved.
 const Store::Version* SetUpkeep::unsaved_version(const RecordedWorker& worker) const {
   const Resident* resident = worker.machine == context_.self ? residents_.find(worker.id) : nullptr;
-  const Store::Version* newest = store_.find(worker.id, 0);
-  if (resident == nullptr || newest == nullptr) return nullptr;
+  const Store::Version* newest = resident != nullptr ? store_.find(worker.id, 0) : nullptr;
+  if (newest == nullptr) return nullptr;
   const Binding first = resident->permit().first_binding;
   const bool is_own = first != 0 && newest->stamp.incarnation >= first;
   return is_own && newest->stamp > resident->mailbox.header->state.copied.live() ? newest : nullptr;
@@ -321,7 +321,8 @@ void SetUpkeep::tick() {
   changes_.review();
   const bool reviews_all = context_.now >= review_at_;
   if (reviews_all) {
-    review_at_ = context_.now + tuning_.set_review_gap;
+    review_at_ = context_.now + std::max(tuning_.set_review_gap,
+                                         std::ssize(cares_) * tuning_.review_gap_for_each_set);
     placement_.review_anchors();
   }
   for (const auto& [subject, care] : cares_) {

@@ -17,10 +17,12 @@ std::size_t bytes_of_heads(const Store::Version& version) {
 }  // namespace
 
 const Store::Version* Store::find(WorkerId subject, Incarnation incarnation) const {
-  for (const auto& [key, version] : versions_of(subject) | std::views::reverse) {
-    if (incarnation == 0 || key.second == incarnation) return &version;
-  }
-  return nullptr;
+  const auto next =
+      versions_.upper_bound({subject, incarnation != 0 ? incarnation : ~Incarnation{0}});
+  if (next == versions_.begin()) return nullptr;
+  const auto& [key, version] = *std::prev(next);
+  return key.first == subject && (incarnation == 0 || key.second == incarnation) ? &version
+                                                                                 : nullptr;
 }
 
 std::vector<Store::Key> Store::keys_of(WorkerId subject) const {

@@ -16,8 +16,10 @@ struct StateTuning {
   std::size_t claims_at_once = 256;
   // How often the claims about a subject with more keepers than its table holds are looked at.
   Time crowded_review_gap = 100 * kMillisecond;
-  // How often an agent checks each set that it has a part in.
+  // How often an agent checks each set that it has a part in, and the same for each of hundreds.
+  // One whose save is held up is checked in each tick.
   Time set_review_gap = 100 * kMillisecond;
+  Time review_gap_for_each_set = kMillisecond;
   // It counts those that are unsound for each status, and otherwise after this long for each set.
   Time report_gap_for_each_set = 600 * kMicrosecond;
   // A sound set moves to better machines once they have been better for half to all of this.
