@@ -163,16 +163,16 @@ std::uint64_t Exchange::poll(bool look_for_deaths) {
 
 void Exchange::tick(unsigned phase) {
   if (context_.is_outgrown()) grow_for_peer(context_.columns_wanted);
-  for (const auto& resident : residents) {
-    const bool rests = resident->resting_in != nullptr;
-    if (!rests) holders.absorb(*resident);
-    if (!rests || resident->take_sign_of_life()) report_life(*resident);
+  residents.rota.glance_at_each([&](Resident& resident) {
+    const bool rests = resident.resting_in != nullptr;
+    if (!rests) holders.absorb(resident);
+    if (!rests || resident.take_sign_of_life()) report_life(resident);
     // A floor alone may be from a copy that was refused. A stamp from that epoch proves that it
     // ran.
-    if (resident->knows_of_clone(network_.reservation.own_floor()))
+    if (resident.knows_of_clone(network_.reservation.own_floor()))
       network_.give_way("one of its workers");
-    if (resident->wants_new_range()) network_.reservation.begin(resident->least_era());
-  }
+    if (resident.wants_new_range()) network_.reservation.begin(resident.least_era());
+  });
   residents.sweep([this](WorkerId sender) {
     return roster.is_retired(sender) || roster.is_heard(roster.machine_of(sender));
   });

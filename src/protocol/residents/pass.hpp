@@ -11,7 +11,6 @@ class Pass {
   struct Pace {
     Time rest_for_each = 0;  // Of the time that the pass took.
     Time longest_rest = 0;   // The host may have taken that time.
-    bool visits_resting = false;
   };
 
   Pass(Context& context, const Residents& residents, Service service, Pace pace)
@@ -31,7 +30,7 @@ class Pass {
     if (!is_under_way()) return false;
     Turn::Share share = context_.turn.share(service_);
     for (auto one = residents_.from(*next_); one != residents_.end(); ++one) {
-      if ((*one)->resting_in != nullptr && !pace_.visits_resting) continue;
+      if ((*one)->resting_in != nullptr) continue;
       if (!share.has_time()) {
         next_ = (*one)->id;
         spent_ += share.spent();

@@ -69,11 +69,15 @@ bool Resident::wants_new_range() const {
          least_era() > era_of(range.first);
 }
 
-bool Resident::knows_of_clone(std::uint64_t floor) const {
-  const Incarnation heard = row.row().get(id).incarnation;
+bool Resident::knows_of_later_self() const {
   return permit_.incarnation != 0 &&
-         serial_of(heard) >= context_.view.header->tenure.live().range.end &&
-         era_of(heard) <= floor && context_.stays.includes(id, permit_.stay, heard);
+         serial_of(row.row().get(id).incarnation) >= context_.view.header->tenure.live().range.end;
+}
+
+bool Resident::knows_of_clone(std::uint64_t floor) const {
+  if (resting_in != nullptr || !knows_of_later_self()) return false;
+  const Incarnation heard = row.row().get(id).incarnation;
+  return era_of(heard) <= floor && context_.stays.includes(id, permit_.stay, heard);
 }
 
 void Resident::take_number(Incarnation number) {

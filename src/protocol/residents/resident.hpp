@@ -46,6 +46,25 @@ class Resident {
     row.latest().expect(id);
   }
 
+  // These two start loading what a tick reads of one that rests. The second follows the first.
+  void expect_glance() const {
+    prefetch(&testimony);
+    prefetch_line(&resting_in);
+    prefetch_line(&seen);
+    prefetch(&permit_);
+    prefetch_line(&absorbed_);
+    prefetch_line(&ordinary.contacts.mailbox().header);
+    prefetch_line(&ordinary + 1);
+  }
+  void expect_signs() const {
+    const MailboxHeader& header = *mailbox.header;
+    prefetch_line(&header.request);
+    prefetch_line(&header.life);
+    prefetch_line(&header.agent_waits_for);
+    prefetch_line(&header.learnt);
+    prefetch_line(&header.state.changes);
+  }
+
   [[nodiscard]] bool has_unabsorbed() const {
     const Stamp own = mailbox.header->stamp.load();
     return (own.incarnation == permit_.incarnation && own != absorbed_) ||
@@ -84,6 +103,8 @@ class Resident {
   // Whether the worker has heard of a later incarnation of itself, from an era up to `floor`
   // that this copy of the machine never had.
   [[nodiscard]] bool knows_of_clone(std::uint64_t floor) const;
+  // The same from any era. Such a worker never rests.
+  [[nodiscard]] bool knows_of_later_self() const;
 
   [[nodiscard]] const Permit& permit() const { return permit_; }
   [[nodiscard]] Reception reception(Binding binding) const;

@@ -15,6 +15,8 @@ constexpr std::uint8_t kMostIdleReaders = 5;
 }  // namespace
 
 std::uint64_t Resident::unread() const {
+  // None rests with a letter unread, and the next one stirs it.
+  if (resting_in != nullptr) return 0;
   std::uint64_t count = 0;
   for (const Port* each : queues()) count += each->inbox.unread();
   return has_queue() ? count : 0;

@@ -31,7 +31,7 @@ bool has_work(const Resident& resident) {
   return has_stirred(resident) || !resident.permit().hosted || resident.life_changed() ||
          header.request.load() != resident.permit().request || resident.awaits_waking() ||
          resident.unread() != 0 || header.flushes.load() != 0 || resident.seen.untaken.known() ||
-         resident.seen.troubled_since != kEndOfTime ||
+         resident.seen.troubled_since != kEndOfTime || resident.knows_of_later_self() ||
          std::ranges::any_of(resident.ports_in_use(), [](Port* port) { return has_work(port); });
 }
 
@@ -75,13 +75,13 @@ void Rota::begin_tick() {
     return turn_to_all();
   glanced_at_ = context_.now;
   std::size_t turn = ++ticks_;
-  for (const auto& resident : all_) {
+  glance_at_each([&](Resident& resident) {
     const bool has_turn = ++turn % kTicksBetweenVisits == 0;
-    if (resident->resting_in == nullptr) continue;
-    const bool may_have_died = resident->permit().phase == Phase::running &&
-                               resident->mailbox.header->life.load() < context_.now - kSignOverdue;
-    if (has_turn || may_have_died || has_stirred(*resident)) activate(*resident);
-  }
+    if (resident.resting_in == nullptr) return;
+    const bool may_have_died = resident.permit().phase == Phase::running &&
+                               resident.mailbox.header->life.load() < context_.now - kSignOverdue;
+    if (has_turn || may_have_died || has_stirred(resident)) activate(resident);
+  });
 }
 
 void Rota::end_turn() {

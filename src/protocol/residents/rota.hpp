@@ -27,6 +27,20 @@ class Rota {
   // Whether all that workers had done by now is among the active.
   [[nodiscard]] bool has_seen_all() const { return !has_resting_ || glanced_at_ == context_.now; }
 
+  // For a loop over all that reads their signs of life. Every mailbox has those at the same place
+  // in a page, so the cache keeps only a few hundred.
+  template <class Visit>
+  void glance_at_each(Visit visit) const {
+    Lookahead ahead(
+        all_.size() > 2 * kMostExpected ? all_.size() : 0,
+        [&](std::size_t index) { all_[index]->expect_glance(); },
+        [&](std::size_t index) { all_[index]->expect_signs(); });
+    for (const auto& resident : all_) {
+      ahead.advance();
+      visit(*resident);
+    }
+  }
+
   // Until the end of the next tick. Also call it after each change of the list.
   void turn_to_all();
   // For at least a second. It must be resting.

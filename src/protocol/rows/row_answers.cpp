@@ -6,6 +6,7 @@ namespace {
 // Only the first base of each such time is passed, so that few rows serve all workers.
 constexpr Time kPassedBaseGap = 100 * kMillisecond;
 constexpr std::size_t kTicksPerPass = 2;
+constexpr std::size_t kTicksPerSweep = 40;
 // News must spread twice: from a sample into a base, and from that to the worker.
 constexpr Time kLongestPassing = 5 * kSecond;
 
@@ -73,16 +74,17 @@ void RowAnswers::pass_base(Resident& resident, Progress& progress) {
 
 void RowAnswers::tick() {
   absorbed_at_ = context_.now;
-  std::erase_if(progress_, [&](const auto& entry) {
-    const Resident* resident = residents_.find(entry.first);
-    return !has_row_here(resident) || resident->permit().incarnation != entry.second.incarnation;
-  });
+  // Whoever reads an entry checks it, so these only take memory meanwhile.
+  if (!residents_.rota.has_resting() || ticks_ % kTicksPerSweep == 0) {
+    std::erase_if(progress_,
+                  [&](const auto& entry) { return !has_row_here(residents_.find(entry.first)); });
+  }
   const std::size_t base_bytes = context_.bases.bytes(blocks_for(context_.columns));
   for (const Resident* resident : residents_.active()) {
     if (!has_row_here(resident)) continue;
-    Progress& progress =
-        progress_.try_emplace(resident->id, context_.highs, resident->permit().incarnation)
-            .first->second;
+    const Incarnation current = resident->permit().incarnation;
+    Progress& progress = progress_.try_emplace(resident->id, context_.highs, current).first->second;
+    if (progress.incarnation != current) progress = {context_.highs, current};
     if (progress.changed.version != resident->row.version())
       progress.changed = {resident->row.version(), context_.now};
     // While many workers start, samples keep highs that no row has any more.

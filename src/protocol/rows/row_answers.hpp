@@ -62,7 +62,7 @@ class RowAnswers {
   const Residents& residents_;
   const AnswerTuning& tuning_ = context_.tuning.answers;
   std::map<WorkerId, Progress> progress_;
-  Pass passing_{context_, residents_, Service::rows, {15, 8 * kTick, true}};
+  Pass passing_{context_, residents_, Service::rows, {15, 8 * kTick}};
   Time listed_at_ = kLongAgo;  // Of any worker.
   Time absorbed_at_ = kLongAgo;
   std::size_t ticks_ = 0;
