@@ -32,6 +32,14 @@ sim::CopyFile::Image edited(sim::CopyFile::Image image, Reader script) {
   return image;
 }
 
+bool has_later_stay(const sim::Computer& computer) {
+  CopyScan scan(computer.fleet.id);
+  for (const sim::CopyFile::Block& block : computer.disk.copies.synced()) {
+    if (block) std::ignore = scan.feed(*block);
+  }
+  return std::ranges::any_of(scan.finish(), &CopyLabel::is_of_later_stay, &CopyScan::Copy::label);
+}
+
 }  // namespace
 
 void copies(Bytes input) {
@@ -50,9 +58,18 @@ void copies(Bytes input) {
 
   std::optional<Error> failure;
   computer.on_exit = [&](std::optional<Error> error) { failure = std::move(error); };
+  const auto start = [&] {
+    if (!computer.start_agent()) sim::violate("agent failed", "the agent could not restart");
+    rig.run_for(kSecond);
+  };
   computer.power_on();
-  if (!computer.start_agent()) sim::violate("agent failed", "the agent could not restart");
-  rig.run_for(kSecond);
+  start();
+  // A copy from a stay that the record lacks needs the operator's word.
+  if (failure && failure->code == Errc::superseded && has_later_stay(computer)) {
+    failure.reset();
+    computer.vouches_for_copies = true;
+    start();
+  }
   if (failure && failure->code != Errc::incompatible && failure->code != Errc::bad_config)
     sim::violate("agent failed", "{}", failure->message());
   if (failure) return;
