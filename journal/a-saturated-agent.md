@@ -6,7 +6,7 @@ The main job's tail is made by machines whose hosts take over half of each core.
 
 The profile of 28 such machines is flat: of the agent's own 197 ms a second, the cipher has 11, and no function of ours over 7. They relay next to nothing, since routes shun them, so there is no relaying left to shed.
 
-`hearsay-lone-agent` among 499 machines gave the same state, with a real-time thief that took 80% of both cores, in pieces of about 30 ms. An agent that takes about 12 µs a message when calm then took under 7. So it does get cheaper as it falls behind, since slots and segments grow.
+`hearsay-lone-agent` among 499 machines gave the same state, with a real-time thief that took 80% of both cores, in pieces of about 30 ms. An agent that takes about 13 µs a message when calm then took under 7. So it does get cheaper as it falls behind, since slots and segments grow.
 
 But a segment in the backlog was dearer than one in the usual batch. It took up to three allocations and three looks into a tree, and its hint came just before its use.
 It now takes one allocation, sources lie in an array and take turns in the order in which they came, and eight segments are chosen and hinted ahead.
@@ -18,6 +18,13 @@ It now takes one allocation, sources lie in an array and take turns in the order
 
 The later build also reads varints in a tighter loop, places a run in time with three calls for five, and skips two empty queues for each segment. Those took a simulated message from 20,357 instructions to 19,988, and were not timed apart.
 The instrument counts each allocation, which makes those dearer than they are, so the true gain is smaller.
+
+Two more steps took it from 20,214, where other work had left it, to 18,976. It was 19,043 at 3cb2bf44. None was timed, and a trained build inlines some of this by itself.
+
+| Step | Instructions saved |
+|---|---|
+| Headers are written through a cursor, which stays in a register. Varints and the sets of marks are read in unrolled loops. A lone channel gets one hint for five | 890 |
+| So do a few that have only just become ready, and three small functions are always inlined | 350 |
 
 About 1,080 of the counted instructions are the simulator's own: its checksum of frames, and the mailboxes that it lays out to check the bounds.
 
