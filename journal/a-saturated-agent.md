@@ -48,6 +48,13 @@ The runs differ too much to compare their goodput. With 5% of the CPU and twice 
 | Always cut every 100 ms | By estimate a third more bytes in every difference, for a case that calm runs do not have |
 | Keep old bases as differences from every eighth | It needs nothing from other machines. But rebuilding one takes several µs, just when the agent has none |
 
+## Credit for bulk
+
+Credit is three turns' intake in bytes, and a piece of bulk is half of the credit. Where a segment costs more than its bytes, a lower credit thus lowered the intake, until it stood at its least, 1 KiB.
+The simulator found it in a seed whose slices hold one segment each: a message of 46 KB crossed in pieces of 640 bytes, and took 2.2 s.
+
+Bulk now has at least 16 KiB, or less if the backlog could not hold that for every machine. In the test, an agent with such slices takes 79 of those messages in 2 s, where it took 9. It was not seen on real machines.
+
 ## Two limiters
 
 | | With | Without | Fate |

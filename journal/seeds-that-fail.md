@@ -63,7 +63,7 @@ On `9ecfb1d3`, four of nearly 1,500 fresh seeds failed.
 | 880000303 | `waited`: a message took 6.8 s, and said 0.4 ms. [It was dated by a clone's clock](bugs/fixed/message-dated-by-clones-clock.md) |
 | 880000964 | `stale freshest`: an answer lacked what a holder had known for 3 s. [Fixed](bugs/fixed/deaf-clerk-keeps-its-subjects.md) |
 | 880001297 | `held up`: a message took 1.7 s. Its 64 KB were sent again from the start, after its session was reset and had waited 0.5 s for memory. A trace confirms that `SlowShare` gave up two sessions after 0.2 s each, for machines that it had not yet timed. But sparing a resuming session from another that resumes made it 1.9 s: the pool holds two such records, and each takes 0.2 s or more at a start. Not mended |
-| 7400006 | `held up`: a message of 38 KB took 1.6 s among 70 machines, with no fault under way. It fails at b8012b47 too, for another message. Not traced |
+| 7400006 | `held up`: a message of 38 KB took 1.6 s among 70 machines, with no fault under way. It fails at b8012b47 too, for another message. [The credit for bulk had spiralled down](a-saturated-agent.md#credit-for-bulk). Fixed |
 
 One run of the lone agent among 5,000 scripted machines, on an overloaded host and an earlier commit, had 63,000 messages missing and 27,000 damaged or out of order. [The script was at fault](one-agent-among-scripted-machines.md#a-loss-that-was-the-scripts).
 

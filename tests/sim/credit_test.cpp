@@ -91,6 +91,23 @@ TEST_F(Credit, BoundsLargeMessagesToo) {
   expect_nothing_twice();
 }
 
+// Its slices hold one segment each, however short. So shorter ones would lower its intake, and with
+// that the next credit.
+TEST(CreditForBulk, DoesNotSpiralDownWhereSegmentsCostMoreThanTheirBytes) {
+  Fleet fleet = make_fleet(6, 6);
+  fleet.settings = {.max_message_bytes = 64 << 10};
+  Rig rig(fleet);
+  rig.computers[0].tuning.network.turn = {.shortest_slice = 0, .longest_slice = 0};
+  ASSERT_TRUE(rig.boot());
+  Load load(rig);
+  ASSERT_TRUE(rig.run_until([&] { return load.total(&Metrics::fleet_level) == 6 * kLevel8; },
+                            20 * kSecond));
+  rig.computers[0].processor.thousandths = 10;
+  const std::vector<Load::Flow> flows{{{1, 6}, {0, 1}, 46'000, 0}};
+  load.run(flows, 2 * kSecond);
+  EXPECT_GT(load.run(flows, 2 * kSecond).received, 40U);
+}
+
 // The waits of urgent messages, one at a time, while `step` keeps up the load for 2 ms.
 std::vector<Time> urgent_waits(Rig& rig, WorkerId from, WorkerId to, std::size_t bytes,
                                const std::function<void()>& step) {

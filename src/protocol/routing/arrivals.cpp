@@ -5,6 +5,7 @@ namespace {
 
 constexpr std::size_t kMostBatchBytes = 256 << 10;
 constexpr std::size_t kAmpleBacklogBytes = 4 << 20;
+constexpr std::size_t kLeastBulkCredit = 16 << 10;
 // Below level 8 there is no credit. Segments that wait longer for this agent have then met a queue,
 // as they might on any link.
 constexpr Time kArrivalsTarget = 100 * kMillisecond;
@@ -37,6 +38,13 @@ Credits Arrivals::credits() const {
   Credits credits{};
   for (std::size_t lane = 0; lane < kLanes && context_.level >= kLevel8; ++lane)
     credits[lane] = kinds_[lane].backlog.credit();
+  // A piece of bulk is half of its credit. Short ones would lower the intake, and so the next
+  // credit. Every machine may have this much in the backlog.
+  if (std::size_t& bulk = credits[kBulkLane]; bulk != 0) {
+    const std::size_t share =
+        most_for(kBulkLane) / std::max<std::size_t>(context_.fleet.machines.size(), 1);
+    bulk = std::max(bulk, std::min(kLeastBulkCredit, share));
+  }
   return credits;
 }
 
