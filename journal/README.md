@@ -59,6 +59,8 @@ Where a later page has superseded all or part of one, the second column names it
 | [Links that mend](links-that-mend.md) | |
 | [Mending a route before the fleet has heard](repairing-routes.md) | |
 | [Starts, outages and growth of the grid](starts-and-outages.md) | |
+| [Changing the grid's shape](reshaping.md) | |
+| [What routing can still take off the wait](routes-and-the-wait.md) | |
 | [What a restart of an agent costs](restarting-an-agent.md) | |
 | [A successor that stands by](standby.md) | |
 | [A zone is lost, and returns](a-zone-returns.md) | |
@@ -134,6 +136,7 @@ Where a later page has superseded all or part of one, the second column names it
 | [Workers open by the witnesses' drafts until there is a record](drafts-of-the-first-entry.md) | |
 | [Putting a change of the record in force](changes-in-force.md) | |
 | [Joining, leaving and reusing ids](joining.md) | |
+| [How soon a new machine takes over](taking-over-sooner.md) | |
 | [Moves that do not run out](late-stays.md) | |
 | [Durable numbers](durable-numbers.md) | |
 | [Checking incarnations with Spin](model-of-incarnations.md) | |

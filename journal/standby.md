@@ -77,4 +77,3 @@ The agents' request stays at half a core, since two whole ones never fit on a no
 2. A take-over still calls `fallocate` for what is allocated. To put that off risks SIGBUS in a full folder. Note in the view what is allocated, and skip those calls in `Residents`, `Contacts` and `SendLimits`.
 3. The rehearsal parses the record and the names, and the start does so again: 19 ms above. Keep them if the files have not changed.
 4. A joined machine's standby with changed options writes its fleet file before it is ready, and the old agent follows that.
-5. A new machine still waits for `kLeastListening`.

@@ -51,4 +51,4 @@ On 125 real machines, replacing a tenth gave several seconds with a p99 of over 
 | Places in the fleet record | More state, for what a rule can give |
 | **A box that fits the fleet file, and a slab more whenever it is full** | Chosen |
 
-Once a quarter have left, the last machines fill the holes, where all used to shift. A change of the number of dimensions, or a longer fleet file, can still move every machine. The gain in waits is not measured.
+Once a quarter have left, the last machines fill the holes, where all used to shift. A change of the number of dimensions, or a longer fleet file, can still move every machine, which [now goes in steps](reshaping.md). The gain in waits is not measured.

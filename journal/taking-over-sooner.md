@@ -1,0 +1,29 @@
+# How soon a new machine takes over
+
+## The problem
+
+A machine that replaced a dead one served after 4.3 s on 499 real machines. Three of those were a rule: an agent took no worker over until it had run so long, since it has routes to the witnesses before it has heard every machine.
+
+That rule also did too little. An agent that had been cut off and was just reconnected took over a worker whose machine ran. The fence kept that from losing anything, but the worker was evicted.
+
+## The options
+
+| Option | Why not |
+|---|---|
+| Take over once the roster has caught up | That is half a second, so an agent's restart would pass for its machine's death |
+| Ask the witnesses when they last heard the machine | A new question on the wire, to save under a second |
+| **Give the machine the second that a settled agent gives, counted while in touch** | Chosen |
+
+An agent is in touch while it has lately heard half of the witnesses, and could propose. The second is enough if the link states show that the machine has gone. Otherwise it is three, as before.
+
+**Wrong guesses.**
+
+- *In touch* first meant having routes to the witnesses. Routes can outlast the start of a cut, so an agent that was itself cut off proposed a take-over, which was decided as the cut ended. The simulator's new check `usurped` found that in one seed of 120.
+- *Gone* first meant that no route led there. On 65 real machines the slowest of 20 replacements still took 3.2 s, against 3.5 before. One starved neighbour lists a dead link for seconds, which gives the same in the simulator. Now it is enough that most of the machine's neighbours have given it up.
+
+## What it gains
+
+With 30 agents on one busy host, the slowest of nine replacements served after 1.39 s, in each of two runs. The last change came after those, and has not run on real machines.
+One second of that is the old machine's silence, which no agent can shorten.
+
+An agent that keeps losing touch now never takes over, and says that it cannot tell yet.
