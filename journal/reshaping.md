@@ -47,14 +47,14 @@ Two neighbours that drop a link make a machine [relay nothing](../src/protocol/r
 
 ## What it gains
 
-All of these are simulated, in three zones, and one run each. *At once* has the play, but takes each layout as before. Machines come by the fleet file, which changes the layout more often than joining does.
+All of these are simulated, in three zones, and one run each. *At once* has the play, but takes each layout as before, and lacks an hour of other work. Machines come by the fleet file, which changes the layout more often than joining does.
 
-| `fleet_waits` | | Worst second's p99, ms | Its frames, against calm | Segments resent by the mean machine |
+| `fleet_waits` | | Worst second's p99, ms | Most frames in a second, against calm | Segments resent by the mean machine |
 |---|---|---|---|---|
-| 60 machines double in a minute, with agents a third busy. Calm is 12 | At once | 30 | 1.40 at most | 81 |
-| | In steps | 14 | 1.28 at most | 0 |
-| 64 double in 4 s, with agents 83% busy. Calm is 12 | At once | 37 | 1.28 at most | 68 |
-| | In steps | 38 | 1.22 at most | 3 |
+| 60 machines double in a minute, with agents a third busy. Calm is 12 | At once | 30 | 1.40 | 82 |
+| | In steps | 14 | 1.28 | 0 |
+| 64 double in 4 s, with agents 83% busy. Calm is 12 | At once | 37 | 1.28 | 68 |
+| | In steps | 38 | 1.23 | 3 |
 
 ```sh
 fleet_waits machines=60 zones=3 rate=1000 weight=2 slowness=400 faulty=0 calm:5 grow:60 calm:15

@@ -1,11 +1,11 @@
 # What routing can still take off the wait
 
-On 499 machines the typical message spent 7.6 ms waiting for slots, and the slowest 1% waited at starved machines. We tried five rivals on real machines, and **kept none**.
+On 499 machines the typical message spent 7.6 ms waiting for slots, and the slowest 1% waited at starved machines. We tried four rivals on real machines, and **kept none**.
 All runs are `--whole-job` on two cores. Stolen time is the median machine's, in cores. Waits are in ms.
 
 ## What the counters say
 
-A segment takes whichever of its dimensions sends next, so its first slot should cost it under 1 ms. It costs 2.6, because a third of the machines are shunned as relays, and it must wait for a dimension that avoids them.
+A segment takes whichever of its dimensions sends next, so its first slot should cost it under 1 ms. It costs 2.6. Our guess was that a third of the machines are shunned as relays, so that it must wait for a dimension that avoids them. That turned out to explain only 0.6.
 An earlier trial of `handicap_share` at 0.16 had changed nothing. By the stolen times it shunned the very same third, since only handicaps above the median count.
 
 **Starved machines already relay almost nothing.** Four of the five slowest passed on 13 to 377 segments a second, where the fastest half passed on 50,000 each. Their time goes on their own messages, so no route can give it back.
