@@ -11,12 +11,20 @@ namespace {
 
 static_assert(StateLog::kMostRecordBytes == kMostLogRecordBytes);
 
+// A ring has only one writer. So while that is folding, its worker keeps these too, and an open
+// that has timed out is taken up by the next.
+struct LogParts {
+  std::unique_ptr<RoomVisit> visit;
+  std::optional<LogReader> reader = {};
+  std::optional<LogWriter> writer = {};
+};
+
 class RoomLog final : public OpenLog {
  public:
-  RoomLog(std::unique_ptr<RoomVisit> visit, WorkerId subject, Incarnation incarnation)
-      : visit_(std::move(visit)), subject_(subject), incarnation_(incarnation) {}
-  RoomLog(std::unique_ptr<RoomVisit> visit, Worker* own, Stamp replaces)
-      : visit_(std::move(visit)), subject_(own->id()), own_(own), replaces_(replaces) {}
+  RoomLog(std::shared_ptr<LogParts> parts, WorkerId subject, Incarnation incarnation)
+      : parts_(std::move(parts)), subject_(subject), incarnation_(incarnation) {}
+  RoomLog(std::shared_ptr<LogParts> parts, Worker* own, Stamp replaces)
+      : parts_(std::move(parts)), subject_(own->id()), own_(own), replaces_(replaces) {}
   RoomLog(const RoomLog&) = delete;
   ~RoomLog() override {
     if (reader_ && !visit_->is_forked()) reader_->give_back_desk();
@@ -94,19 +102,20 @@ class RoomLog final : public OpenLog {
     return result;
   }
 
-  std::unique_ptr<RoomVisit> visit_;
+  std::shared_ptr<LogParts> parts_;
+  RoomVisit* visit_ = parts_->visit.get();
+  std::optional<LogReader>& reader_ = parts_->reader;
+  std::optional<LogWriter>& writer_ = parts_->writer;
   WorkerId subject_;
   Incarnation incarnation_ = 0;
   Worker* own_ = nullptr;  // Unless it is only to be read.
   Stamp replaces_;
-  std::optional<LogReader> reader_;
   std::unique_ptr<StateStream> inquiry_;
   Time inquire_at_ = kLongAgo;
   bool is_found_ = false;
   bool is_read_ = false;
   os::KernelTick kernel_tick_;
   Time now_ = os::now();
-  std::optional<LogWriter> writer_;
   std::optional<LogMark> rewrite_;
 };
 
@@ -156,8 +165,18 @@ Result<> RoomLog::try_find_commit() {
 
 Result<> RoomLog::try_open() {
   Result<> opened = writer_ ? Result<>() : try_find_commit();
-  if (opened && writer_)
-    opened = LogOwner::while_open(*own_, [&] { return writer_->try_fold(*reader_, os::now()); });
+  if (opened && writer_) {
+    opened = LogOwner::while_open(*own_, [&] {
+      Result<> folded = writer_->try_fold(*reader_, os::now());
+      LogOwner::opening_log(*own_) = folded ? nullptr : parts_;
+      return folded;
+    });
+    if (!opened && opened.error().code == Errc::empty) {
+      opened.error().detail.insert(0,
+                                   "the log has been resumed so often that part of it is being "
+                                   "copied: call again, or allow more time. ");
+    }
+  }
   is_found_ = opened.has_value();
   is_read_ = is_found_ && reader_->head().runs.empty();
   return opened;
@@ -188,7 +207,8 @@ Result<std::optional<Bytes>> RoomLog::try_next() {
 Result<std::unique_ptr<OpenLog>> make_log(Queries& handle, auto... arguments) {
   Result<std::unique_ptr<RoomVisit>> visit = RoomVisit::begin(handle);
   if (!visit) return fail(visit.error());
-  return std::make_unique<RoomLog>(std::move(*visit), arguments...);
+  return std::make_unique<RoomLog>(std::make_shared<LogParts>(LogParts{std::move(*visit)}),
+                                   arguments...);
 }
 
 }  // namespace
@@ -199,6 +219,16 @@ Result<std::unique_ptr<OpenLog>> OpenLog::to_read(Queries& handle, WorkerId q,
 }
 
 Result<std::unique_ptr<OpenLog>> OpenLog::to_write(Worker& worker, Stamp replaces) {
+  if (!replaces.known() && LogOwner::check_in(worker)) {
+    std::shared_ptr<void> parts;
+    std::ignore = LogOwner::while_open(worker, [&] {
+      if (LogOwner::opening_log(worker).use_count() == 1) parts = LogOwner::opening_log(worker);
+      return Result<>();
+    });
+    if (parts)
+      return std::make_unique<RoomLog>(std::static_pointer_cast<LogParts>(parts), &worker,
+                                       replaces);
+  }
   return make_log(worker, &worker, replaces);
 }
 

@@ -38,6 +38,10 @@ struct LogOwner {
       });
     });
   }
+  // Call within `while_open`.
+  static std::shared_ptr<void>& opening_log(Worker& handle) {
+    return static_cast<SeatedWorker&>(handle).opening_log_;
+  }
   template <class Act>
   static auto while_open(Worker& handle, Act act) {
     return static_cast<SeatedWorker&>(handle).while_open(

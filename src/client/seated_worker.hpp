@@ -209,6 +209,7 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwi
   Waiters waiters_{mutex_};
   // What keeps the pages of this incarnation's log from the disk.
   std::function<LogTrouble()> log_trouble_ = [] { return LogTrouble::none; };
+  std::shared_ptr<void> opening_log_;  // What an `open_log` that timed out has left for the next.
   Stats final_stats_;
   ClosedAsker closed_asker_;
   const std::shared_ptr<Tether> tether_ = std::make_shared<Tether>();

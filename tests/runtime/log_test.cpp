@@ -282,5 +282,25 @@ TEST(LogQuota, StopsNoCommitAfterManyUnfinishedRewrites) {
               Records(records.end() - kRows, records.end()));
 }
 
+TEST(LogFolds, GoOnWithTheNextOpenOnceOneHasTimedOut) {
+  const RunningFleet fleet({.machines = 1, .workers = 1, .settings = {.max_state_bytes = 128}});
+  Records records;
+  for (std::size_t life = 0; LogHead::bytes_for(life) <= 128; ++life) {
+    const auto worker = fleet.open(0);
+    // The last must first copy 32 MB.
+    Result<std::unique_ptr<StateLog>> log;
+    const auto open = [&] {
+      return worker->open_log(Clock::now() + std::chrono::milliseconds(life < 3 ? 30'000 : 20));
+    };
+    ASSERT_TRUE(eventually([&] { return (log = open()) || code_of(log) != Errc::timed_out; }));
+    ASSERT_TRUE(log) << log.error().message();
+    for (int count = 0; count < 32; ++count)
+      must((*log)->append(as_bytes(records.emplace_back(500'000, 'a' + life)), patiently()));
+    must(worker->wait_for_copies(must((*log)->commit()), patiently()));
+  }
+  const auto observer = fleet.observe(0);
+  EXPECT_TRUE(all_of(*must(observer->read_log(0, patiently()))) == records);
+}
+
 }  // namespace
 }  // namespace hearsay::test
