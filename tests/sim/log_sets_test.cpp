@@ -141,7 +141,7 @@ class LongCopies : public testing::Test {
     rig->run_for(4 * kSecond);
   }
   // Returns once the first pages have reached another machine.
-  void commit() {
+  void commit(Time limit = 10 * kSecond) {
     LogAuthor log(*rig->workers[0], owner_of(fleet.workers[0]), 1);
     for (std::size_t page = 0; page < kPages; ++page)
       log.append(std::string(kPagePayloadBytes - 4, 'x'));
@@ -149,8 +149,8 @@ class LongCopies : public testing::Test {
     const auto has_pages = [](const Computer& one) {
       return one.index() != 0 && one.disk.logs.pages_written != 0;
     };
-    ASSERT_TRUE(rig->run_until([&] { return std::ranges::any_of(rig->computers, has_pages); },
-                               10 * kSecond));
+    ASSERT_TRUE(
+        rig->run_until([&] { return std::ranges::any_of(rig->computers, has_pages); }, limit));
     began_at = rig->timeline.now();
   }
   bool is_saved() { return rig->endpoint(0).state().is_copied(stamp); }
@@ -206,6 +206,16 @@ TEST_F(LongCopies, GoOnBesideAStreamOfLargeMessages) {
     return is_saved();
   };
   EXPECT_TRUE(rig->run_until(has_saved_beside_them, 10 * kSecond));
+}
+
+// Each ask waits for far longer than one that is lost is given.
+TEST_F(LongCopies, EndOverAVeryNarrowLink) {
+  constexpr std::int64_t kNarrow = 100'000;
+  boot(2, kSlow);
+  rig->network.path(rig->computers[0].station, rig->computers[1].station).throttle = kNarrow;
+  commit(60 * kSecond);
+  rig->run_for(150 * kSecond);
+  EXPECT_GT(rig->computers[1].disk.logs.pages_written * kPageBytes, 100 * kNarrow);
 }
 
 // A desk, or three usual stretches, hold a third of what is on its way there.

@@ -7,15 +7,21 @@ namespace {
 
 // So that a record is one piece of its lane, and any receiver has room for it.
 constexpr std::size_t kMostPagesInARecord = 7;
-// In a window. A message waits for the one before it.
-constexpr std::size_t kLeastRecords = 16;
 constexpr std::size_t kLeastWindow = 8 * kPageBytes;
 constexpr std::size_t kMostWindow = 8 << 20;
 // Waking more often would cost more than it smooths.
 constexpr Time kLeastGap = 100 * kMicrosecond;
+// Over a shorter time, the agents' own turns would pass for a queue.
+constexpr Time kLeastRound = 2 * kMillisecond;
+// Over this, pages yield even to a delay that is not theirs. Less is excused for a while.
+constexpr Time kMostExcused = 2 * kMillisecond;
+constexpr Time kRoundsExcused = 128;
 // A queue lasts, where a busy host's delay mostly passes.
 constexpr unsigned kLateRoundsToCut = 2;
-// A delay that outlasts several cuts is none of the pages' making.
+// Cuts have not helped, unless so many rounds in between were on time.
+constexpr unsigned kFruitlessCuts = 2;
+constexpr unsigned kRoundsOfRelief = 4;
+// A long delay that outlasts several cuts is the way's own.
 constexpr unsigned kMostLateRounds = 4;
 // What a cut takes is back by then. If no queue has come, there may be much more room.
 constexpr unsigned kRoundsToRegain = 24;
@@ -35,25 +41,36 @@ void PagePace::follow(const Lane& lane, Time now) {
   if (!round_) round_ = {now, sample, sample};
   round_->quickest = std::min(round_->quickest, sample);
   round_->slowest = std::max(round_->slowest, sample);
-  if (now - round_->began_at >= least_) end_round(now);
+  if (now - round_->began_at >= std::max(least_, kLeastRound)) end_round(now);
 }
 
 void PagePace::end_round(Time now) {
   const auto [began_at, quickest, slowest] = *std::exchange(round_, std::nullopt);
   const bool was_limit = std::exchange(has_held_back_, false);
   const bool is_starting = cut_at_ == 0;
-  if (!is_starting) spread_ += (std::min(slowest - quickest, 4 * least_) - spread_) / 16;
+  if (!is_starting)
+    spread_ += (std::min(slowest - quickest, 4 * std::max(least_, kLeastRound)) - spread_) / 16;
+  const Time queued = quickest - least_;
+  excused_ -= excused_ / kRoundsExcused;
   // Busy hosts answer unevenly, and a queue that is lost in that holds up nobody.
-  const Time allowed = std::max({tuning_.queueing_allowed, least_ / 10, spread_ - least_ / 10});
-  if (quickest - least_ <= allowed) {
+  const Time allowed = std::max({tuning_.queueing_allowed, least_ / 8, spread_, excused_});
+  if (queued <= allowed) {
     late_rounds_ = 0;
+    if (calm_rounds_ >= kRoundsOfRelief) cuts_ = 0;
     // A careful step adds a sixth of the queue that is allowed.
     const auto careful = static_cast<std::size_t>(std::clamp<Time>(6 * least_ / allowed, 8, 64));
     const std::size_t share = is_starting ? 4 : ++calm_rounds_ > kRoundsToRegain ? 8 : careful;
     if (was_limit) window_ += window_ / share;
+  } else if (cuts_ >= kFruitlessCuts && queued < kMostExcused) {
+    // They have not helped, so the delay is another's: a relay's, or that of agents that work in
+    // slots.
+    window_ = uncut_window_;
+    excused_ = std::min((slowest - least_) * 3 / 2, kMostExcused);
+    late_rounds_ = cuts_ = 0;
   } else if (++late_rounds_ > kMostLateRounds) {
     least_ = quickest;
   } else if (late_rounds_ >= kLateRoundsToCut || is_starting) {
+    if (cuts_++ == 0) uncut_window_ = window_;
     // What was queued, and a little more.
     const auto in_transit =
         static_cast<std::size_t>(static_cast<Time>(window_) * least_ / quickest);
@@ -65,8 +82,11 @@ void PagePace::end_round(Time now) {
 }
 
 std::size_t PagePace::take_pages(Time now) {
-  if (in_flight_ < window_ + window_ / 8 && free_at_ <= now)
-    return std::clamp<std::size_t>(window_ / kLeastRecords / kPageBytes, 1, kMostPagesInARecord);
+  if (in_flight_ < window_ + window_ / 8 && free_at_ <= now) {
+    // A message waits for the record before it, so that has only what one gap pays for.
+    const auto gaps = static_cast<std::size_t>(std::max<Time>(least() / kLeastGap, 4));
+    return std::min(window_ / gaps / kPageBytes + 1, kMostPagesInARecord);
+  }
   has_held_back_ = true;
   if (free_at_ > now) due_ = std::max(free_at_, now + kLeastGap);
   return 0;

@@ -54,9 +54,12 @@ class PagePace {
   Time guess_;
   Time least_ = kEndOfTime;
   std::optional<Round> round_;
-  Time spread_ = 0;          // Within a round, on average.
-  Time cut_at_ = 0;          // What was sent earlier says nothing of the present window.
-  Time free_at_ = kLongAgo;  // When what has left will have been paid for.
+  unsigned cuts_ = 0;             // That have yet to help.
+  std::size_t uncut_window_ = 0;  // Before those.
+  Time excused_ = 0;              // A delay that a cut did not mend.
+  Time spread_ = 0;               // Within a round, on average.
+  Time cut_at_ = 0;               // What was sent earlier says nothing of the present window.
+  Time free_at_ = kLongAgo;       // When what has left will have been paid for.
   Time due_ = kEndOfTime;
   unsigned late_rounds_ = 0;       // In a row.
   std::uint64_t calm_rounds_ = 0;  // Since the last cut.

@@ -84,6 +84,10 @@ bool PagePulls::fill(Session& session) {
 void PagePulls::on_pages(MachineId machine, Reader& in) {
   const PagesGiven given = PagesGiven::take(in);
   if (!in.ok()) return;
+  // It answers in turn, even asks that have been given up, so later ones are not overdue.
+  for (auto later = gets_.lower_bound(given.number); later != gets_.end(); ++later) {
+    if (later->second.sources.front() == machine) later->second.asked_at = context_.now;
+  }
   const auto found = gets_.find(given.number);
   if (found == gets_.end() || !found->second.is_sent || found->second.sources.front() != machine)
     return;

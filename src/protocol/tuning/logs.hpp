@@ -26,7 +26,7 @@ struct LogTuning {
   // Otherwise each restart of an agent would copy all its logs to other machines, and back.
   Time member_grace = 3 * kSecond;
   // Pages leave more slowly once their round trip is this much over its least.
-  Time queueing_allowed = 150 * kMicrosecond;
+  Time queueing_allowed = 250 * kMicrosecond;
   // The bytes of them that leave in the first round trip.
   std::size_t first_window = 128 << 10;
   // A long copy borrows memory for so many of the longest stretches, if the agent's bound has room.

@@ -254,7 +254,7 @@ hearsay_expect_test_fails(hung_disk_is_awaited hung_disk_is_awaited *HoldsUpNoRe
 hearsay_expect_test_fails(gone_source_is_awaited gone_source_is_awaited *OnlyMachineHasGone
   "never ends")
 foreach(bug gate_borrows_nothing desks_pull_nothing_ahead messages_fill_the_window
-    queues_are_ignored delay_is_always_own)
+    queued_asks_time_out queues_are_ignored delay_is_always_own)
   hearsay_expect_test_fails(${bug} ${bug} LongCopies.* "FAILED")
 endforeach()
 foreach(bug progress_is_ignored no_member_grace repair_moves_all rehearsal_goes_on)

@@ -22,6 +22,7 @@ s/one->is_refused \&\& /&!PLANTED("refused_ring_is_awaited") \&\& /
 s/^  std::optional<Stamp> newest;/& if (PLANTED("empty_disk_is_proof")) newest.emplace();/
 
 # in protocol/state/page_pulls.cpp
+s/later->second\.sources\.front\(\) == machine/& \&\& !PLANTED("queued_asks_time_out")/
 s/newest >= get\.saved/(& || PLANTED("old_disk_is_proof"))/
 s/logs_\.is_hung\(\)/(& \&\& !PLANTED("hung_disk_is_awaited"))/
 s/const bool is_gone = source != context_\.self \&\& /&!PLANTED("gone_source_is_awaited") \&\& /
@@ -33,8 +34,8 @@ s/ahead\.size\(\) < kMostAhead/& \&\& !PLANTED("desks_pull_nothing_ahead")/
 s/session\.has_room\(lane\) \? pace/!(PLANTED("messages_fill_the_window") \&\& lane.kept() > 400'000) \&\& &/
 
 # in protocol/state/page_pace.cpp
-s/quickest - least_ <= allowed/& || PLANTED("queues_are_ignored")/
-s/\+\+late_rounds_ > kMostLateRounds/& \&\& !PLANTED("delay_is_always_own")/
+s/queued <= allowed/& || PLANTED("queues_are_ignored")/
+s/\+\+late_rounds_ > kMostLateRounds|cuts_ >= kFruitlessCuts/& \&\& !PLANTED("delay_is_always_own")/
 
 # in protocol/state/placement.cpp
 s/^  pulling_at_\[/if (!PLANTED("progress_is_ignored")) &/
