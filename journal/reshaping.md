@@ -66,4 +66,6 @@ Nothing was refused, and no message failed. The first has five layouts, and the 
 **The second is where it breaks.** The new machines' own links saturate the agents either way, and the worst 5 s have over twice the calm p99. Steps then make it last longer: the p99 is 18 to 23 ms for 15 s more, where a change at once is back to 12 after eight.
 Half of the machines are new, so most change over early, and use both sets of links until the ten seconds are over. The handicaps that this earns them outlast it by ten more.
 
+**On 499 real machines** the whole churn no longer changed the shape. Its worst 5 s were 1.6 times calm, where they had been about 4. That is one run, with much other work in the build.
+
 **Not measured:** a change of shape on real machines. The benchmark cannot grow a fleet by a quarter. On 65 real machines, replacing 30% went across a limit of 66, but the hosts' stolen time nearly doubled between the two runs, and the new build's waits were the longer.

@@ -20,8 +20,11 @@ One run each of b8012b47, trained, with the resolution fixed at 1.6 s. The bare 
 | Shun only from 32% of lost time | 0.19 | 16.7 | 111 | 1.9 | 4.0 | 4.0 | 47.5 |
 | A square, with two hops and 3,600 frames a second | 0.19 | 20.9 | 192 | 3.2 | 3.3 | 3.7 | 55.7 |
 
-With the resolution left open the p50 was 18.7, on hosts that took 0.21. So the p50 met its target of 1.3 times the forwarder's with no change of routing.
+With the resolution left open the p50 was 18.7, on hosts that took 0.21.
 Shunning fewer takes 0.6 ms off the first slot, and the slower relays put it back.
+
+On other hosts an hour later, d27613da had p50s of 17.3, 15.3, 16.7 and 15.9, beside a forwarder's 9.8. **That is 1.65 times, so the target of 1.3 is missed**, though the one run above met it.
+With slots doubled only under 0.1 of a core idle it had 14.5 and 15.8, and p99s of 97 and 92 against 74 to 114. One of those two runs refused 72,000 sends, so the default stays.
 
 ## On 65 machines
 

@@ -23,7 +23,11 @@ An agent is in touch while it has lately heard half of the witnesses, and could 
 
 ## What it gains
 
-With 30 agents on one busy host, the slowest of nine replacements served after 1.39 s, in each of two runs. The last change came after those, and has not run on real machines.
+With 30 agents on one busy host, the slowest of nine replacements served after 1.39 s, in each of two runs. The last change came after those.
 One second of that is the old machine's silence, which no agent can shorten.
+
+**On 499 real machines the slowest of 50 still took 4.3 s, so the target of 3 is missed.** Counters that were read each second show one such gap. That machine left gracefully, so no take-over was involved.
+Its host had hardly any idle time, it was already taking a third of its messages, and the benchmark runs the new agent on the same two cores. Most others had one or two readings with no message, and five had three.
+The benchmark now also gives the median and the 90th percentile, which that run lacked.
 
 An agent that keeps losing touch now never takes over, and says that it cannot tell yet.

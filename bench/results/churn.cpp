@@ -1,5 +1,8 @@
 #include "bench/results/churn.hpp"
 
+#include <algorithm>
+#include <vector>
+
 #include "bench/load/roster.hpp"
 
 namespace hearsay::bench {
@@ -21,13 +24,20 @@ void add_churn(Summary& out, const Report& report) {
     if (end - began < std::chrono::seconds(5)) heard = std::min(heard, end);
     const double ms = heard == RunTime::max() ? kInfiniteMs : rounded(to_ms(heard - began));
     out[name] = std::max(out.value(name, 0.0), ms);
+    return ms;
   };
   out["restarts"] = std::ranges::count(report.notes, Note::Kind::reopened, &Note::kind);
   for (const Fault& fault : roster.faults) {
     if (fault.moves_to) raise("move_max_ms", fault.at, worker_heard[fault.victim]);
   }
+  std::vector<double> waits;
+  waits.reserve(roster.replacements.size());
   for (const Replacement& one : roster.replacements)
-    raise("new_machine_max_ms", one.at, machine_heard[one.machine]);
+    waits.push_back(raise("new_machine_max_ms", one.at, machine_heard[one.machine]));
+  if (waits.empty()) return;
+  std::ranges::sort(waits);
+  out["new_machine_p50_ms"] = waits[waits.size() / 2];
+  out["new_machine_p90_ms"] = waits[waits.size() * 9 / 10];
 }
 
 }  // namespace hearsay::bench

@@ -96,6 +96,7 @@ class GrowingSquare : public testing::Test {
 TEST_F(GrowingSquare, MakesItsLinksOneByOneAndLosesNoSegment) {
   fleet.run(kSecond);
   const Time calm = fleet.run(kSecond).wait_at(99);
+  const Machines in_square = linked_to(fleet.rig, 0);
   fleet.add_machines(kAdded);
   fleet.run(2 * kSecond);
   const std::uint64_t resent = total(&Metrics::segments_resent);
@@ -108,6 +109,7 @@ TEST_F(GrowingSquare, MakesItsLinksOneByOneAndLosesNoSegment) {
       EXPECT_EQ(result.failed + result.refused + result.unreliable_polls, 0U);
       waits.insert(waits.end(), result.waits.begin(), result.waits.end());
     }
+    EXPECT_TRUE(window != 0 || std::ranges::includes(linked_to(fleet.rig, 0), in_square));
     std::ranges::sort(waits);
     EXPECT_LT(waits[waits.size() * 99 / 100], 2 * calm) << "in window " << window;
   }
