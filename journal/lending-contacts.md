@@ -26,3 +26,23 @@ A message that finds no place is dropped, and its sender finds out by a question
 - Telling a sender at once that there was no place would make it try again every round trip, for as long as a reader is stopped.
 
 Folding still costs. Among 499 scripted machines an agent takes 20.5 µs a message with it and 16.8 without, in one run each, of which 1.5 are in `residents`.
+
+## On 499 real machines, afterwards
+
+One run each, on hosts that differed. Hot machines are the 80 that have a hot receiver.
+
+| | 256 MiB, before | With the cure | 512 MiB, before |
+|---|---|---|---|
+| p99, ms | 3,800 | 539 | 106 |
+| Thousands sent again | 2,616 | 416 | 0 |
+| Thousands refused | 105 | 161 | 0 |
+| Hot machines that were seconds behind | 22 | 9 | 0 |
+| Other machines that were | 9 | 17 | 0 |
+| The median hot agent's ms a second, outside the kernel | 380 | 358 | 313 |
+
+**So the row is still missed.** Most refusals were for one machine with a slow processor. The plan still costs each agent an eighth more: about 26 ms a second for folding, and 5 for a matrix of 316 KB.
+A hot machine that loses half of its CPU has no margin for that. One such missed 60,000 bases as it caught up, which fits a window of 64 KB that each lane wrote before any credit came.
+
+Since that run, the look that folds has hints. `residents` then takes 2.9, 2.4 and 2.5 µs a message in the lone agent, against 2.8 to 3.4 in six runs without, on a host that varied as much.
+
+Not tried: a lane whose oldest byte has gone unanswered for half a second could give itself the least credit.

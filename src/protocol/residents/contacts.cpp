@@ -135,6 +135,11 @@ bool Contacts::add(WorkerId worker) {
   }
   const ContactSlot slot = free_.back();
   free_.pop_back();
+  // A place that has been used is cleared whole, and has long left the cache.
+  if (!free_.empty()) {
+    for (const std::span<std::byte> part : mailbox_.contact_memory(free_.back(), free_.back() + 1))
+      prefetch_to_write(part.data(), part.size());
+  }
   for (const std::span<std::byte> part : mailbox_.contact_memory(slot, slot + (is_used ? 1 : 0)))
     std::ranges::fill(part, std::byte{});
   if (was_taken_back(worker)) mailbox_.contact_at(slot).accepted.store(floor_of(worker));
@@ -207,7 +212,18 @@ std::size_t Contacts::take_back(const Permit& permit,
   added_ = 0;
   const bool can_fold = folds && allocate_marks();
   bool any_retired = false;
+  Lookahead ahead(can_fold ? owners_.size() : 0, [&](std::size_t slot) {
+    const StoredWorker owner = owners_[slot];
+    if (owner == kNobody) return;
+    prefetch(&mailbox_.sendings[slot]);
+    prefetch(&mailbox_.arrivals[slot]);
+    prefetch(&mailbox_.rarities[slot]);
+    prefetch_line(&mailbox_.peers(owner).reported[owner % kBlockCells]);
+    prefetch_to_write(&shown(owner), 1);
+    prefetch_to_write(&mailbox_.marks[owner], sizeof(MarksRegister));
+  });
   for (StoredWorker& owner : owners_) {
+    ahead.advance();
     if (owner == kNobody) continue;
     // The next owner's messages can come before its entry does.
     const bool is_gone = is_retired(owner) && accepted_from(owner).mark <= floor_of(owner).mark;
