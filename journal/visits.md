@@ -172,3 +172,11 @@ And on 65 machines of 128 workers: which functions take a dense agent's and its 
 1. What do another cipher library, fewer wake-ups, second chances for slots and two rules for shunning relays gain alone?
 2. Does a zone's return still refuse sends, and does passing the grid's limit still show?
 3. Does the recorded run keep every rule through real power losses and cuts? It should pass here before it is tried on 500.
+
+## The job at full size, with the zone and the grid
+
+Trained builds, in turn with 3cb2bf44 and the bare forwarder:
+
+1. Which rows of [the targets](targets.md) are met now, calm, under churn, with a zone lost and with 7,984 workers?
+2. Where does it break: at 1.5 and 2 times the load, with 60% of the machines lost, and with a zone restarted at once?
+3. Is `ResumptionPace` still worth anything?
