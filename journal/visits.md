@@ -180,3 +180,9 @@ Trained builds, in turn with 3cb2bf44 and the bare forwarder:
 1. Which rows of [the targets](targets.md) are met now, calm, under churn, with a zone lost and with 7,984 workers?
 2. Where does it break: at 1.5 and 2 times the load, with 60% of the machines lost, and with a zone restarted at once?
 3. Is `ResumptionPace` still worth anything?
+
+[The table](where-the-time-goes-trained.md) has the answers to the last three sections, and [the recorded runs](recorded-runs.md) have their own page. The four visits cost 680 core-hours.
+
+## Dense machines again
+
+Do cheaper canvasses and reviews of sets bring 65 machines of 128 workers within a p99 of 500 ms, and a start within 10 s?
