@@ -37,7 +37,7 @@ The price is that a reader of Go or Python must open a C++ header for a call's f
 
 | Page | Before | After |
 |---|---|---|
-| benchmarks | 1,787 | 1,006 |
+| benchmarks | 1,787 | 1,051 |
 | concepts | 1,197 | 1,192 |
 | internals/README | 132 | 141 |
 | internals/algorithm | 987 | 681 |
@@ -60,14 +60,14 @@ The price is that a reader of Go or Python must open a C++ header for a call's f
 | reference/c | 311 | 141 |
 | reference/cli | 1,817 | 402 |
 | reference/configuration | 1,856 | 1,220 |
-| reference/faults | 1,695 | 1,584 |
+| reference/faults | 1,695 | 1,593 |
 | reference/go | 368 | 229 |
 | reference/install | 648 | 429 |
 | reference/interface-times | 1,928 | 0 |
 | reference/joining | 1,450 | 833 |
 | reference/kubernetes | 450 | 363 |
 | reference/limits | 915 | 530 |
-| reference/logs | 624 | 398 |
+| reference/logs | 624 | 404 |
 | reference/messages | 1,667 | 897 |
 | reference/monitoring | 4,000 | 2,575 |
 | reference/operations | 3,605 | 1,989 |
@@ -77,7 +77,7 @@ The price is that a reader of Go or Python must open a C++ header for a call's f
 | reference/symptoms | 1,527 | 870 |
 | running | 1,345 | 1,338 |
 | tutorial | 1,664 | 1,598 |
-| **All of docs/** | **62,088** | **39,481** |
-| The same, without table bars and other bare marks | 55,682 | 35,571 |
-| The README | 780 | 808 |
-| The changelog | 5,453 | 1,745 |
+| **All of docs/** | **62,088** | **39,541** |
+| The same, without table bars and other bare marks | 55,682 | 35,650 |
+| The README | 780 | 872 |
+| The changelog | 5,453 | 1,764 |
