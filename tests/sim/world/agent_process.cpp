@@ -75,6 +75,7 @@ Result<> AgentProcess::start() {
 }
 
 std::optional<Time> AgentProcess::step() {
+  if (is_dead_) return std::nullopt;
   const Time now = computer_.system_time();
   bool had_input = false;
   follow_wall_clock();
@@ -102,7 +103,12 @@ std::optional<Time> AgentProcess::step() {
 }
 
 bool AgentProcess::withdraw() {
-  return in_node([&] { return node_->withdraw(computer_.system_time()); });
+  try {
+    return !is_dead_ && in_node([&] { return node_->withdraw(computer_.system_time()); });
+  } catch (const Death&) {
+    is_dead_ = true;
+    return false;
+  }
 }
 
 void AgentProcess::stop() {

@@ -122,6 +122,7 @@ class AgentProcess final : public Host, LogDisk {
   Time wall_steady_for_ = 0;
   Time settled_wall_origin_ = kEndOfTime;
   int calls_left_ = 0;
+  bool is_dead_ = false;  // It died as it withdrew, which its next step reports.
   int turns_without_rest_ = 0;
   bool fleet_changed_ = false;
   Wait wait_;
