@@ -17,7 +17,7 @@ All steps of the plan are in the source, but for a member that catches up before
 
 | Sweep | Seeds | Found |
 |---|---|---|
-| `--failover`, which now also harms pages, hangs and fills the logs' disk, clones machines, has them leave, and retires running workers | 930 | No loss. Two faults of the simulator: its counter never heard of lost pages while it waited, and [a cut kept cached blocks](trials/cut-drops-cached-blocks.patch) |
+| `--failover`, which now also harms pages, hangs and fills the logs' disk, clones machines, has them leave, and retires running workers | 930 | No loss. Two faults of the simulator: its counter never heard of lost pages while it waited, and a cut kept cached blocks |
 | The main scenario with all state kept as logs | 270 | No loss. One check of freshness rightly failed for a disk that hung, and now excuses that in this mode. Three others are [leads](leads.md#since-3cb2bf44) |
 | `--churn`, likewise | 90 | Nothing |
 | `RecoveringAtRandom`, likewise, with every head trimmed | 100 | Nothing |
