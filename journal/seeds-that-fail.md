@@ -152,8 +152,8 @@ Of 8,000 fresh seeds and 2,250 with `--churn`, 13 failed. All but one are traced
 
 ## An excluded answer in a calm fleet
 
-Seed 830012058 fails as `unreliable` on 5e80dff8 with [a trial](trials/readers-teach-their-senders.patch) that does nothing at its resolution of 0. It passes on 3cb2bf44, where it takes another course. It is not traced.
-With three of five workers left out, a question seems to fall through to the subject's third incarnation, and has the doubt `excluded`. No answer is wrong.
+Seed 830012058 fails as `unreliable` on 5e80dff8, with or without the trial of readers' stamps. It passes on 3cb2bf44, where it takes another course.
+An observer asks about a subject's third incarnation by name, and leaves out three of its four holders. The answer names the fourth, rightly, with event 23. But the last canvass had omitted that incarnation, so its floor is still 50, which is what two of those left out hold. Nothing then proves that no other has more than 23, and the doubt is `excluded`. No answer is wrong. Whether the next canvass would have ended the doubt was not tried, and nothing was changed.
 
 ## The chaos run `stuck`, with seed 20121
 
