@@ -186,3 +186,5 @@ Trained builds, in turn with 3cb2bf44 and the bare forwarder:
 ## Dense machines again
 
 Do cheaper canvasses and reviews of sets bring 65 machines of 128 workers within a p99 of 500 ms, and a start within 10 s?
+
+[In two runs of three](where-the-time-goes-trained.md#dense-machines). The visit cost 12 core-hours.

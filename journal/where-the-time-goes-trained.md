@@ -113,4 +113,14 @@ On other machines, with a limit of 49 ms, one trained run each. Training, better
 | With `event_resolution` fixed at 1.6 s | 15.4 | 87 | 1,091 | 30.4 |
 | b8012b47, a zone off for 9 s | 21.6 | 398 | 163,946 | 37.5 |
 
-Among 65 machines of 128 workers, b8012b47 had a p99 of 523 and 1,251 ms, and 3cb2bf44 of 1,606. Every message had an outcome. One machine is 1.5% of that fleet's messages, so its p99 is that of its most starved machine.
+## Dense machines
+
+65 machines of 128 workers at 125 a second, with `agent_memory` at 4 GiB, trained and in turn. One machine is 1.5% of that fleet's messages, so its slowest machine sets its p99.
+
+| | p50, ms | p99 | No outcome by the end | Start, s | Usable polls, % | Agent and workers, µs |
+|---|---|---|---|---|---|---|
+| 3cb2bf44 | 58, 53 | Infinite, 2,462 | 305,735, 0 | 20, 16 | 96, 91 | 77, 77 |
+| **Now** | 41, 35, 34 | **5,436**, 217, 141 | 0, 0, 0 | **12.1**, 2.3, 2.2 | 100 | 73, 74, 74 |
+
+Two runs of three meet the "must". In the first, which was also these machines' first run, one had lost 0.6 core and had almost no idle time, and a second was 5 s behind with little stolen. That was not traced further.
+On other machines b8012b47 had a p99 of 523 ms, and of 1,251 with a fixed resolution, and 3cb2bf44 of 1,606.
