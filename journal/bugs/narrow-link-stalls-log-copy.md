@@ -21,6 +21,8 @@ At 1.5, 2 and 5 Mbit/s every copy ended.
 
 ## Cause
 
-It is not traced. The sessions send only about 20 segments again, so what fills the link is below them: TCP's repeats, copies by other ways, or new connections. Whether a stream of messages does the same, or did at 3cb2bf44, was not tried.
+It is not traced. A stream of messages of 30 KB over the same link carries 103 KB a second, in 8 of 8 runs, as it did at 3cb2bf44. So it is likely the pulls', and not the transport's.
+
+By reading, `PagePulls::tick` gives an ask up once its source may not answer, and asks the next machine. Nothing tells the first source, which goes on sending what it owes. Those pages are thrown away, and fill the link, so that the next source goes unheard too. To try: withdraw an ask that is given up, or take its pages all the same.
 
 We first put all of it down to asks that timed out behind earlier ones. That was a second fault, which is mended.
