@@ -46,7 +46,8 @@ const Silences::Watcher& Silences::catch_up(const Questioner& asker) {
       }
       // Unless the ring has been overrun, only an incarnation that came and went is missing.
       if (watcher.cursor == before_it + 1) {
-        watcher.skipped.insert(change->worker);
+        timeline_.trace("c{} sees w{} missed", asker.computer.index(), change->worker);
+        watcher.skipped[change->worker] |= is_retired_unheard(asker, watcher, *change);
         continue;
       }
       if (watcher.cursor - before_it <= kChangeRing)
@@ -77,6 +78,19 @@ const Silences::Watcher& Silences::catch_up(const Questioner& asker) {
 void Silences::check_missed_boot(const Questioner& asker, Watcher& watcher) {
   if (++watcher.boots_missed >= (health_.reboots() + 1) * health_.agents_run(asker.computer))
     violate("watch", "c{} says `missed` for a boot that there was not", asker.computer.index());
+}
+
+// A retirement's `missed` names the worker, whose next change may come long after its machine is
+// heard again. So it is judged as of its own moment. An agent with no record goes by its file,
+// whose retirement the first entry may then lack.
+bool Silences::is_retired_unheard(const Questioner& asker, const Watcher& watcher,
+                                  const Change& missed) const {
+  const auto told = watcher.last.find(missed.worker);
+  const Lifetime* life =
+      told != watcher.last.end() ? lives_.find(missed.worker, told->second.incarnation) : nullptr;
+  const WorkerEntry* listed = asker.computer.fleet.worker(missed.worker);
+  return life != nullptr && listed != nullptr && listed->retired &&
+         !health_.joined(*life->computer, asker.computer, timeline_.now() - missed.age.count());
 }
 
 // Whether the asker cannot know that it has been told of every start.
@@ -116,7 +130,8 @@ bool Silences::spend_late_start(Watcher& watcher, const Change& before) const {
 // `missed` comes just before a start, if the watch has been told nothing of an earlier one.
 void Silences::check_skip(const Questioner& asker, Watcher& watcher, const Change& before,
                           const Change& change) const {
-  const bool says_missed = watcher.skipped.erase(change.worker) != 0;
+  const auto missed = watcher.skipped.extract(change.worker);
+  const bool says_missed = !missed.empty();
   const Lifetime* started = lives_.find(change.worker, change.incarnation);
   const Lifetime* last = lives_.find(change.worker, before.incarnation);
   // It may have run in a stay of which nobody will ever tell.
@@ -140,7 +155,7 @@ void Silences::check_skip(const Questioner& asker, Watcher& watcher, const Chang
     owes_missed |= before.incarnation != 0 && (is_same_boot || was_lost_in_boot);
   }
   if (!says_missed ? !owes_missed
-                   : has_skipped || may_lack_word(asker, before, change) ||
+                   : has_skipped || missed.mapped() || may_lack_word(asker, before, change) ||
                          spend_late_start(watcher, before))
     return;
   violate("watch", "c{} goes from w{}/{:x} to {:x} {} `missed`", asker.computer.index(),

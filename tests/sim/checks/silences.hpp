@@ -28,7 +28,8 @@ class Silences {
     std::uint64_t cursor = 0;
     std::map<WorkerId, Change> last;
     std::map<WorkerId, Time> seen_at;
-    std::set<WorkerId> skipped;      // Named by a `missed`, and by no change since.
+    // Named by a `missed`, and by no change since, and whether a retirement accounted for that.
+    std::map<WorkerId, bool> skipped;
     std::set<const Lifetime*> told;  // Or that a late `missed` has been put down to.
     std::size_t boots_missed = 0;
     Time missed_at = kLongAgo;  // When it last read any `missed`.
@@ -40,6 +41,8 @@ class Silences {
   [[nodiscard]] bool may_lack_word(const Questioner& asker, const Change& before,
                                    const Change& change) const;
   bool spend_late_start(Watcher& watcher, const Change& before) const;
+  [[nodiscard]] bool is_retired_unheard(const Questioner& asker, const Watcher& watcher,
+                                        const Change& missed) const;
   void check_skip(const Questioner& asker, Watcher& watcher, const Change& before,
                   const Change& change) const;
   void check_end_is_told(const Questioner& asker, WorkerId q, bool reliable);
