@@ -83,9 +83,6 @@ class Endpoint final : public Asker {
 
   Result<MessageId> try_send(WorkerId peer, Bytes payload, Time now, const Postage& postage,
                              Spare spare = Spare::take) {
-    // Among thousands of receivers, each of these is a miss.
-    ledger_.expect_send(column_of(peer));
-    half(Track::ordinary).buffer.expect_send(column_of(peer));
     show_life(now);
     return accept(peer, payload, now, postage, 0, spare);
   }
@@ -161,22 +158,6 @@ class Endpoint final : public Asker {
   // Which of the `Interest` bits hold now. To sleep: read the header's `futex`, set the reasons in
   // `worker_waits_for`, issue a sequentially consistent fence, and look once more.
   [[nodiscard]] unsigned ready(unsigned interest);
-  // What the first calls after a sleep will read.
-  [[nodiscard]] std::array<const void*, 12> first_places() const {
-    const Half& ordinary = half(Track::ordinary);
-    return {&mailbox_.header->life,
-            &ordinary.port.inbox,
-            &ordinary.port.send_limit,
-            &ordinary.buffer + 1,
-            &ordinary.reader,
-            ordinary.reader.next_place(),
-            &view_.header->hidden_time,
-            &view_.header->event_resolution,
-            &mailbox_.header->recent_calls,
-            live_permit_,
-            &life_,
-            &mailbox_.port->drops};
-  }
   // Whether the calls since the last time need the agent's bell rung. Ask after each call.
   [[nodiscard]] bool take_ring();
 

@@ -39,7 +39,6 @@ class InboxReader {
   // `is_final` if the agent will queue nothing more.
   [[nodiscard]] bool drained(bool is_final, bool awaits_agent) const;
   [[nodiscard]] std::uint64_t unread() const;
-  [[nodiscard]] const std::byte* next_place() const { return mailbox_.inbox + head_offset_; }
 
  private:
   [[nodiscard]] WorkerId public_id() const { return tenancy_.public_id; }

@@ -4,7 +4,6 @@
 #include <map>
 #include <vector>
 
-#include "base/prefetch.hpp"
 #include "client/awaited_replies.hpp"
 #include "client/failures.hpp"
 #include "client/fates.hpp"
@@ -44,10 +43,6 @@ class Ledger {
   // The number up to which the messages to that column have outcomes. Some must have been sent.
   std::uint64_t settled_through(Track track, WorkerId peer);
   [[nodiscard]] AwaitedReplies& replies() { return replies_; }
-  // Starts loading what `next_number` will need.
-  void expect_send(WorkerId peer) const {
-    if (peer < books_[0].channels.size()) prefetch_line(&books_[0].channels[peer]);
-  }
   void follow_replies() { collect(books_[index_of(Track::reply)], false); }
 
   [[nodiscard]] bool has_outcomes();

@@ -5,7 +5,6 @@
 #include <map>
 #include <vector>
 
-#include "base/prefetch.hpp"
 #include "client/free_blocks.hpp"
 #include "client/room_claims.hpp"
 #include "ipc/mailbox.hpp"
@@ -48,10 +47,6 @@ class SendBuffer {
   void submit(Bytes label, Bytes payload);
   // Call after the last copy. Until then the shared blocks stay, even if no message needs them.
   void end_copies();
-  // Starts loading what `make_room` will need.
-  void expect_send(WorkerId receiver) const {
-    if (receiver < queues_.size()) prefetch_line(&queues_[receiver]);
-  }
   // Gives blocks back if the agent has lowered the limit, or spare ones after a second without
   // need.
   void tend(Time now);

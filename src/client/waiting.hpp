@@ -45,14 +45,8 @@ template <class Attempt>
   if (attempt()) return true;
   // With no message for the lookout there is none for the others, and replies call their askers.
   if ((reason & kWakeArrivals) == 0) waiters_.serve(reason, call.now);
-  const std::array own{static_cast<const void*>(&mutex_), static_cast<const void*>(&arena_hold_),
-                       static_cast<const void*>(&called_at_)};
-  const std::array shared = endpoint_.first_places();
   call.leave();
   call.was_signalled = !os::futex_wait(header().futex, seen, wake_at, reason | kWakeControl);
-  // Other processes have run meanwhile. Their pages are then looked up together, and not in turn.
-  for (const void* place : own) prefetch_line(place);
-  for (const void* place : shared) prefetch_line(place);
   return false;
 }
 

@@ -23,23 +23,9 @@ inline bool futex_wait(const std::atomic<std::uint32_t>& word, std::uint32_t see
   // Rounded, so that threads with the same deadline get the same timeout, and so one interrupt.
   const timespec limit =
       to_timespec(std::max<Time>(until - time_suspended() / kMicrosecond * kMicrosecond, 0));
-#ifdef __x86_64__
-  // The thread wakes with no page in its TLB. The wrapper and `errno` would be four more to find.
-  long result = SYS_futex;
-  register const timespec* fourth asm("r10") = &limit;
-  register long fifth asm("r8") = 0;
-  register long sixth asm("r9") = reasons;
-  asm volatile("syscall"
-               : "+a"(result)
-               : "D"(&word), "S"(long{FUTEX_WAIT_BITSET | flags}), "d"(long{seen}), "r"(fourth),
-                 "r"(fifth), "r"(sixth)
-               : "rcx", "r11", "memory");
-  return result != -EINTR;
-#else
   return syscall(SYS_futex, &word, FUTEX_WAIT_BITSET | flags, seen, &limit, nullptr, reasons) ==
              0 ||
          errno != EINTR;
-#endif
 }
 
 inline void futex_wake_all(const std::atomic<std::uint32_t>& word,

@@ -17,7 +17,6 @@ class ServiceCosts : public testing::Test {
     for (Computer& computer : rig.computers) {
       AnswerTuning& tuning = computer.tuning.answers;
       tuning.most_columns_in_full = tuning.most_columns_unshared = tuning.most_columns_kept = 0;
-      tuning.canvass_time_per_ask = 50 * kMillisecond;
     }
     ASSERT_TRUE(rig.boot());
     rig.run_for(2 * kSecond);
@@ -63,21 +62,6 @@ TEST_F(ServiceCosts, ARowThatHasStoppedChangingIsPulledOnce) {
     ASSERT_LT(oldest_row(), kSecond);
   }
   EXPECT_EQ(census.of("repair_asks: row").records, 0U);
-}
-
-TEST_F(ServiceCosts, CanvassesThatCanWaitBeginTogether) {
-  carry(kSecond);
-  rig.computers[0].asked_rows.insert(kAskedAboutHolders);
-  rest(6 * kSecond);
-  const WireCensus census(rig.network);
-  std::set<Time> phases;
-  for (Time step = 0; step < 5 * kSecond; step += 5 * kMillisecond) {
-    const std::uint64_t before = census.of("canvass").records;
-    rig.run_for(5 * kMillisecond);
-    if (census.of("canvass").records != before) phases.insert(step % AnswerTuning().canvass_round);
-  }
-  EXPECT_GE(census.of("canvass").records, 300U);
-  EXPECT_LE(phases.size(), 2U);
 }
 
 }  // namespace

@@ -229,10 +229,8 @@ void Clerk::tick() {
   }
   recall();
   plan_exact_canvass();
-  const bool is_round = now >= round_at_;
-  if (is_round) round_at_ = context_.next_aligned(context_.tuning.answers.canvass_round, kTick / 2);
-  if (is_round || ticks_ % 2 == 0) plan_canvasses(is_round);
   if (ticks_ % 2 == 0) {
+    plan_canvasses();
     for (auto& [machine, subscriber] : subscribers_) {
       if (std::ranges::any_of(subscriber.items, [&](const Item& one) {
             return now - one.sent_at >= heartbeat_for(context_, one.wish);

@@ -110,7 +110,7 @@ class Clerk {
   [[nodiscard]] Need need_of(WorkerId subject, const Watched& watched, Time cycle);
   [[nodiscard]] std::size_t most_canvassed() const;
   [[nodiscard]] Time cost_of(std::size_t machines, std::size_t subjects) const;
-  void plan_canvasses(bool is_round);
+  void plan_canvasses();
   void plan_exact_canvass();
   [[nodiscard]] bool begins_recall(WorkerId subject);
   void recall();
@@ -129,7 +129,6 @@ class Clerk {
   std::vector<WorkerId> exact_;
   Time paid_at_ = 0;  // When the budget will have paid for the canvasses so far.
   Time exact_paid_at_ = 0;
-  Time round_at_ = 0;  // The next for canvasses that can wait.
   std::set<WorkerId> to_recall_;
   Time recall_at_ = 0;
   std::uint64_t ticks_ = 0;

@@ -146,7 +146,7 @@ Time Clerk::cost_of(std::size_t machines, std::size_t subjects) const {
 }
 
 // Canvasses that can wait leave enough of the budget for a few that cannot.
-void Clerk::plan_canvasses(bool is_round) {
+void Clerk::plan_canvasses() {
   const Time now = context_.now;
   const Time cycle = cost_of(context_.fleet.machines.size(), watched_.size());
   if (watched_.empty() || !canvasses_.has_room() || paid_at_ - now > 4 * cycle) return;
@@ -167,8 +167,7 @@ void Clerk::plan_canvasses(bool is_round) {
     const auto [can_wait, last_at, subject] = entry;
     const bool is_keen = watched_[subject].is_keen && !context_.policy.claims.is_shed();
     return !can_wait ||
-           ((is_round || cycle <= context_.tuning.answers.canvass_round) &&
-            paid_at_ - now <= cycle && now - last_at >= (is_keen ? kKeenGap : kCalmGap));
+           (paid_at_ - now <= cycle && now - last_at >= (is_keen ? kKeenGap : kCalmGap));
   };
   if (std::ranges::none_of(due, is_worth_one)) return;
   // The others come along for next to nothing.

@@ -37,9 +37,6 @@ struct AnswerTuning {
   Time canvass_time_per_ask = 2 * kMillisecond;
   // A machine with more workers notes whose readings a canvass has outranked, and skips those.
   std::size_t most_workers_read_whole = 16;
-  // If a canvass costs more than this, those that can wait begin only at its multiples on the
-  // fleet's clock. All clerks' then share their frames.
-  Time canvass_round = 200 * kMillisecond;
 
   // ---- Repair.
 
