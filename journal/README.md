@@ -84,6 +84,8 @@ Where a later page has superseded all or part of one, the second column names it
 | [How workers and the agent wake each other](wake-ups.md) | |
 | [Many threads on one worker](threads.md) | |
 | [Idle workers, and what grows with workers times ids](idle-workers.md) | |
+| [Dense machines, and where one thread ends](dense-machines.md) | |
+| [What the services cost a real fleet](what-services-cost.md) | |
 | [Rationing wake-ups before a machine is full](rationing-sooner.md) | |
 | [The agent's system calls](event-loop.md) | |
 | [The CPU of channels and sessions](cpu-of-channels.md) | |

@@ -77,7 +77,7 @@ Links that come, go or change their cost, and machines that restart, catch up or
 
 Among 36 simulated idle machines whose handicaps rise and fall once, that takes the extra frames of each from 355 to 118. Searches took 9 ms a second on 499 real machines, and have not been profiled since.
 
-**That is only a part of an idle fleet's frames.** With no messages, one calm machine of 499 relayed 3,300 segments a second before the load and 10,000 after it, and passed on up to 1.5 MB a second of bulletins, while the record grew by 12 to 30 entries a second. Whose segments those are was not traced.
+**That is only a part of an idle fleet's frames.** With no messages, one calm machine of 499 relayed 3,300 segments a second before the load and 10,000 after it, and passed on up to 1.5 MB a second of bulletins, while the record grew by 12 to 30 entries a second. They are [canvasses and pulls of rows](what-services-cost.md).
 
 ## Cold misses
 
