@@ -24,8 +24,11 @@ In the run with a p99 of 5.9 s, one machine lost 823 ms a second and sent 10,300
 | 3cb2bf44 | 1,606 | 38.7 | 36.1 | 8.2 |
 | b8012b47 | 523, 1,251, 1,046 | 38.1, 38.0, 40.2 | 35.6, 35.4, 35.9 | 7.1, 2.3, 7.9 |
 | With the first change below, part of the second, and a faster cipher | 5,892 | 39.1 | 34.6 | 3.2 |
+| 3cb2bf44, in turn with the next | No outcome, 2,462 | 39.8, 39.3 | 37.3, 37.8 | 20.1, 15.5 |
+| **d27613da, with all of the changes** | **5,436, 217, 141** | 38.9, 38.7, 38.7 | 33.8, 35.3, 35.1 | 12.1, 2.3, 2.2 |
 
-Every message had an outcome, and none was refused. **The p99 misses its aim.** The last two changes below have not run on real dense machines.
+With the later builds every message had an outcome, and none was refused. **d27613da met the p99 and the start of 10 s in two runs of three.** In the other, one machine lost 716 ms a second to its host.
+The agent's CPU a message has not fallen. A machine that keeps up sends more frames and exact differences, which probably spends what was saved.
 
 ## What was removed
 
