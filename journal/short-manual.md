@@ -37,7 +37,7 @@ The price is that a reader of Go or Python must open a C++ header for a call's f
 
 | Page | Before | After |
 |---|---|---|
-| benchmarks | 1,787 | 1,051 |
+| benchmarks | 1,787 | 1,056 |
 | concepts | 1,197 | 1,192 |
 | internals/README | 132 | 141 |
 | internals/algorithm | 987 | 681 |
@@ -53,7 +53,7 @@ The price is that a reader of Go or Python must open a C++ header for a call's f
 | internals/glossary | 393 | 248 |
 | internals/how-it-works | 2,705 | 1,308 |
 | internals/testing | 2,773 | 869 |
-| known-issues | 941 | 919 |
+| known-issues | 941 | 942 |
 | promises | 1,172 | 1,172 |
 | reference/README | 219 | 72 |
 | reference/api | 1,247 | 632 |
@@ -70,14 +70,14 @@ The price is that a reader of Go or Python must open a C++ header for a call's f
 | reference/logs | 624 | 404 |
 | reference/messages | 1,667 | 897 |
 | reference/monitoring | 4,000 | 2,575 |
-| reference/operations | 3,605 | 1,989 |
+| reference/operations | 3,605 | 2,104 |
 | reference/python | 657 | 361 |
 | reference/questions | 1,767 | 1,012 |
 | reference/state | 1,430 | 806 |
 | reference/symptoms | 1,527 | 870 |
 | running | 1,345 | 1,338 |
 | tutorial | 1,664 | 1,598 |
-| **All of docs/** | **62,088** | **39,541** |
-| The same, without table bars and other bare marks | 55,682 | 35,650 |
+| **All of docs/** | **62,088** | **39,684** |
+| The same, without table bars and other bare marks | 55,682 | 35,761 |
 | The README | 780 | 872 |
 | The changelog | 5,453 | 1,764 |
