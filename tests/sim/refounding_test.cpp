@@ -512,7 +512,8 @@ TEST_F(Level7OldDisk, StopsAgainThoughTheRecordThatShowedItsFoundingIsGone) {
 TEST_F(OldDiskWithoutRecord, KeepsItsCopiesAsideWhereTheyOutliveNoSave) {
   boot(kLast);
   give(with_move(first_file(), 0, kLast), {kLast});
-  for (std::size_t start = 0; start < kKeptIncarnations; ++start) {
+  // With the fixture's, which a further one would not blank.
+  for (std::size_t start = 1; start < kKeptIncarnations; ++start) {
     ASSERT_TRUE(opens_on(0, kLast, 15 * kSecond));
     old = publish_and_wait(0, "old");
   }
