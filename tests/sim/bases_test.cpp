@@ -1,6 +1,7 @@
 // The fleet's bases, and the length of its intervals of events.
 #include <gtest/gtest.h>
 
+#include "protocol/common/machine_context.hpp"
 #include "sim/world/agent_process.hpp"
 #include "sim/world/load.hpp"
 
@@ -206,16 +207,20 @@ TEST(Bases, AreCutLessOftenWhileAMachineIsBehind) {
     return cut() - before;
   };
   cut_in_a_second();
-  const std::uint64_t usual = cut_in_a_second();
+  const auto cut_in_three_seconds = [&] {
+    return cut_in_a_second() + cut_in_a_second() + cut_in_a_second();
+  };
+  // Bases are then an eighth of the interval apart, less half a tick. A few have rivals.
+  constexpr std::uint64_t kMostWhileBehind = 3 * kSecond / (kShortest - kTick / 2) * 9 / 8;
   for (const Computer& from : rig.computers)
     rig.network.path(from.station, rig.computers[0].station).extra_delay = 300 * kMillisecond;
   cut_in_a_second();
-  EXPECT_LT(cut_in_a_second(), usual * 3 / 4);
+  EXPECT_LE(cut_in_three_seconds(), kMostWhileBehind);
   for (const Computer& from : rig.computers)
     rig.network.path(from.station, rig.computers[0].station).extra_delay = 0;
   cut_in_a_second();
   cut_in_a_second();
-  EXPECT_GT(cut_in_a_second(), usual * 4 / 5);
+  EXPECT_GT(cut_in_three_seconds(), kMostWhileBehind);
 }
 
 // Everybody sends to worker 0, in a fleet that stands in for one too large for streams to keep
