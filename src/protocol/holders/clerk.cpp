@@ -227,6 +227,14 @@ void Clerk::tick() {
         note_change(resident->id, resident->id, true);
     }
   }
+  // Word of an end leaves at once, and answers are in doubt until the ceiling has followed it.
+  for (const Resident* resident : residents_.active()) {
+    if (now - roster_.life(resident->id).last_end_at >= kTick) continue;
+    note_change(resident->id, resident->id, true);
+    for (auto& [machine, subscriber] : subscribers_) {
+      if (subscriber.due != kEndOfTime) send_by(machine, subscriber, now);
+    }
+  }
   recall();
   plan_exact_canvass();
   if (ticks_ % 2 == 0) {
