@@ -83,8 +83,10 @@ Time LinkHealth::silence_timeout() const {
          expected_stall();
 }
 
+// An answer to an earlier frame also ends a wait, so answers can seem quicker than a round trip.
 Time LinkHealth::slack() const {
-  return 2 * answer_.smoothed() + 4 * network_.deviation() + expected_stall() / 4;
+  return std::max(2 * answer_.smoothed(), std::min(network_.smoothed(), kHeartbeat)) +
+         4 * network_.deviation() + expected_stall() / 4;
 }
 
 LinkVerdict LinkHealth::judge(Time now, Time answer_within) {
