@@ -534,15 +534,17 @@ void Roster::review_gap(const Routes& routes) {
   // as long as it is far from overdue.
   const Time back_after =
       std::max(gap_ended_at_, context_.now - tuning.prompt_news) - tuning.prompt_news;
-  std::size_t back = 0;
-  bool awaits_any = false;
-  const bool have_routes_settled = context_.now - gap_ended_at_ >= tuning.routes_settle;
-  for (const MachineId machine : machines_) {
-    const bool is_back = heard_at(machine) > back_after;
-    back += is_back ? 1 : 0;
-    awaits_any |=
-        !is_back && (routes.hops(machine) != 0 || !(have_routes_settled || was_just_gone(machine)));
-  }
+  const auto is_back = [&](MachineId machine) { return heard_at(machine) > back_after; };
+  const auto back = static_cast<std::size_t>(std::ranges::count_if(machines_, is_back));
+  // So short a gap cannot by itself get a machine listed, and nearly all have been reached since.
+  const bool was_brief = knew_who_was_gone_ && 10 * back >= 9 * machines_.size() &&
+                         context_.now - listened_until_ < tuning.routes_settle;
+  const bool have_routes_settled =
+      was_brief || context_.now - gap_ended_at_ >= tuning.routes_settle;
+  const bool awaits_any = std::ranges::any_of(machines_, [&](MachineId machine) {
+    return !is_back(machine) &&
+           (routes.hops(machine) != 0 || !(have_routes_settled || was_just_gone(machine)));
+  });
   const bool are_others_gone = !awaits_any && 2 * back > machines_.size();
   const bool has_heard_all = back == machines_.size() || are_others_gone;
   if (has_heard_all || context_.now >= caught_up_at_) listened_until_ = 0;
