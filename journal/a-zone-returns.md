@@ -53,9 +53,9 @@ Nine machines in ten had a p99 under 250 ms over the run. The p99 of the return 
 | Resets | 0 | 6 |
 
 **The backlog also stopped fresh messages.** New messages give way to any that wait to be written, so once the backlog filled the slice for writing, a turn took only 256 from its workers.
-Now sessions that resume together are served last, in a quarter of a slice of their own, and get one run a turn while any other chore lags. It lasts as long as the pace does, and not on a machine for which over three quarters resume.
+Now sessions that resume together are served last, in a quarter of a slice of their own, or a sixteenth while any other chore lags. That lasts until their backlogs have gone, or for 20 s. It does not apply on a machine for which over three quarters resume.
 
-These are the healthy pairs' p99 in ms, in each second from the return, and 12 when calm. Each is one run of `fleet_waits machines=48 workers=4 zones=3 rate=1000 weight=16 slowness=290 faulty_zones=1 halved=8 calm:3 off:6 on:8`, and `round_ms=1` lifts the pace. The backlog took three seconds with no pace, and four with it.
+These are the healthy pairs' p99 in ms, in each second from the return, and 12 when calm. Each is one run of `fleet_waits machines=48 workers=4 zones=3 rate=1000 weight=16 slowness=290 faulty_zones=1 halved=8 calm:3 off:6 on:8`, and `round_ms=1` lifts the pace. The backlog then got one run a turn while others lagged, and went last for only 4 s. The backlog took three seconds with no pace, and four with it.
 
 | | Not paced | Paced |
 |---|---|---|
@@ -68,3 +68,40 @@ A round also looks ahead only as far as its lane has credit, and a search of rou
 
 Each reset looked at every open channel: 38 ms of CPU over the return, by the profile, and 166 looks in one turn when the zone is given up. The resets of a turn now share one.
 An index of channels by machine would cost every message a write, and could not tell which machine a moved receiver's channel is bound to without one.
+
+## On 499 real machines again
+
+One run of each build, trained, on different hosts. The later has every change above but the longer time for which a backlog goes last, and also other work.
+
+| | b8012b47 | d27613da |
+|---|---|---|
+| Healthy sends refused | 163,946 | **0** |
+| p99 before the loss, ms | 87 to 119 | 70 to 87 |
+| The worst second of the outage | 576 | 154 |
+| Each second from the return | Infinite, 2,236, 1,047, 1,236, 643 | 278, **601**, 316, 149, 155 |
+| Sessions reset by a healthy machine | About 1,200 | About 240 |
+| The median machine's stolen cores | 0.15 | 0.09 |
+
+**The target of four times the calm p99 is missed: it is eight.** In that second an agent's user time is 374 ms against 223, and differences are 3.6 times their usual size. The three worst machines had lost over half of their CPU, or had a slow processor.
+Their own backlog now waits, but what they *receive* costs more, until bases have the 1,300 new incarnations. That is the same trouble as a load's first seconds.
+
+**`ResumptionPace` stays.** We had hoped that the order of work would replace it. But with `HEARSAY_TUNING=resumption_round=1ms`, which lifts it, the return had 787, 1,548, 1,340, 816 and 284 ms, and 5,445 refusals. A slower pace was not tried.
+
+## Past the target
+
+One run each of d27613da on the 499 machines, with `--whole-job --warmup 6`. Neither is traced.
+
+| Case | Healthy pairs |
+|---|---|
+| `--rate 3000 --seconds 26 --failing 0-495/5,1-496/5,2-497/5 --outage power:12:21` | **It breaks.** The p99 was 10 to 14 s from the return to the end, 11 s later. 130,000 sends were refused, and 97,000 had not been delivered. But that run's p99 was already 5 to 8 s before the loss |
+| `--seconds 14 --failing 0-498/3 --outage restart:12:13`: a zone's agents stop and start together, with no standby | 1,015, 1,227 and 723 ms, and 11,000 refusals in the run. Its hosts were worse, and an earlier second had 1,106 |
+
+In the simulator, 60% of 50 machines were off for 7 s at 1.5 times the load, and came back at once: `fleet_waits machines=50 workers=4 zones=3 rate=1500 weight=16 slowness=190 faulty=60 halved=8 calm:3 off:7 on:14`. One run each. No healthy send was refused or failed.
+
+| Healthy pairs' p99, ms | Calm | The loss | Each second from the return |
+|---|---|---|---|
+| The backlog goes last for 4 s, as long as it is paced | 22 | 343 | 48, 62, 183, 35, 215, 888, 1,324, 1,572, 1,386 |
+| **Until it has gone** | 22 | 343 | 48, 164, 179, 33, 32, 30, 29, 29, 29 |
+
+The machines with half a core have almost no time to spare there, so their messages to those that returned were still 1.5 s late after 14 s. No order can mend that.
+What breaks next is the second of the loss, in which [steps aside do not get round 60%](starts-and-outages.md#many-machines-lost-at-once), and the second and third of the return, which we have not traced.

@@ -64,20 +64,20 @@ TEST(LostZone, ItsBacklogGoesAfterTheMessagesOfHealthyPairs) {
                    .workers_each = 2,
                    .zones = 3,
                    .weight = 16,
-                   .slowness = 340,
+                   .slowness = 365,
                    .halved = 4,
                    .faulty_zones = 1,
                    .tuning = {}});
   fleet.run(2 * kSecond);
   fleet.cut_power();
-  fleet.run(4 * kSecond);
+  fleet.run(5 * kSecond);
   fleet.restore_power();
-  for (int second = 0; second < 4; ++second) {
+  for (int second = 0; second < 6; ++second) {
     const BusyFleet::Result result = fleet.run(kSecond);
     EXPECT_EQ(result.failed + result.refused, 0) << "in second " << second;
     EXPECT_LT(result.wait_at(99), 100 * kMillisecond) << "in second " << second;
   }
-  fleet.run(4 * kSecond);
+  fleet.run(2 * kSecond);
   const std::vector<Time> waits = fleet.run(kSecond).other_waits;
   ASSERT_FALSE(waits.empty());
   EXPECT_LT(waits.back(), kSecond);

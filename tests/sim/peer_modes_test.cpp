@@ -53,6 +53,20 @@ TEST_F(Modes, ALoadThatNeverEndsIsNoBacklog) {
   EXPECT_EQ(modes.mode(0), PeerMode::open);
 }
 
+TEST_F(Modes, ABacklogThatOutlastsThePaceStillLagsButNotForEver) {
+  run(2 * tuning.longest_resumption, true);
+  EXPECT_TRUE(modes.lags(0));
+  run(20 * kSecond, true);
+  EXPECT_FALSE(modes.lags(0));
+}
+
+TEST_F(Modes, OnceItHasGoneNoLaterOneLags) {
+  run(2 * tuning.longest_resumption, true);
+  run(600 * kMillisecond);
+  run(kSecond, true);
+  EXPECT_EQ(modes.lagging(), 0);
+}
+
 TEST_F(Modes, ALostRouteOrANewAgentStartsItAgain) {
   run(kSecond);
   EXPECT_EQ(modes.reachable_at(0, now), now);

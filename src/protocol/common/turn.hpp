@@ -10,7 +10,7 @@
 //   6. Taking messages from workers.                                  One, or less if 4 or 5 lags.
 //   7. Each `Service`: all that grows with workers times ids.         A share of one slice.
 //   8. Pages of logs, which their memory bounds.                      Few, while 4 to 6 lag.
-//   9. The backlog for many machines that have just come back.        One run, while 4 to 6 lag.
+//   9. The backlog for many machines that have just come back.        Little, while 4 to 6 lag.
 //
 // The first three cost a step for each link, machine, id or worker, and never for each pair.
 //

@@ -22,13 +22,18 @@ class PeerModes {
   void review(std::size_t machines, const std::function<unsigned(MachineId)>& hops, Time now);
   void note_restart(MachineId machine) { entry_for(peers_, machine).mode = PeerMode::unreachable; }
   // More waits for the machine than its session could take.
-  void note_backlog(MachineId machine, Time now) { peers_[machine].backlog_at = now; }
+  void note_backlog(MachineId machine, Time now) { entry_for(peers_, machine).backlog_at = now; }
 
   [[nodiscard]] PeerMode mode(MachineId machine) const {
     return machine < peers_.size() ? peers_[machine].mode : PeerMode::unreachable;
   }
   [[nodiscard]] std::size_t resuming() const { return resuming_; }
-  [[nodiscard]] std::size_t open() const { return open_; }
+  // Whether it still has the backlog with which it resumed. That can outlast the mode.
+  [[nodiscard]] bool lags(MachineId machine) const {
+    return machine < peers_.size() && peers_[machine].lags;
+  }
+  [[nodiscard]] std::size_t lagging() const { return lagging_; }
+  [[nodiscard]] std::size_t in_reach() const { return resuming_ + open_; }
   // Whether most of the machines that were lately in reach are now out of it, or resuming.
   [[nodiscard]] bool is_behind() const { return 2 * open_ < known_; }
   // The last time at which the machine is known to have been in reach, or 0.
@@ -38,6 +43,7 @@ class PeerModes {
   struct Peer {
     PeerMode mode = PeerMode::unreachable;
     bool was_open = false;  // When it last had a route.
+    bool lags = false;
     Time routed_at = 0;
     Time resumed_at = 0;
     Time backlog_at = 0;
@@ -47,6 +53,7 @@ class PeerModes {
   std::vector<Peer> peers_;
   std::size_t resuming_ = 0;
   std::size_t open_ = 0;
+  std::size_t lagging_ = 0;
   std::size_t known_ = 0;
 };
 

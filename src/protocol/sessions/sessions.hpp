@@ -171,7 +171,7 @@ class Sessions {
   std::vector<Due> due_;
   Rank usual_;
   Rank yielding_;
-  bool resuming_yield_ = false;
+  bool lagging_yield_ = false;
   Time next_due_ = kEndOfTime;
   std::size_t turns_ = 0;
   std::size_t next_to_trim_ = 0;
