@@ -120,5 +120,5 @@ Keeping slots may hold back streams to several machines where no CPU is spare. O
 - **The CPU of the whole machine has not fallen**, and that of agent and workers only by 4%. Sleeping less was the largest part that Hearsay could save, and these hosts charge it back.
 - Of the typical 8.9 ms, wires take 2.5 and slots 3. Shorter slots need more frames, and each costs the tunnel far more than the agent.
 - Nothing here has run on more than 65 real machines. The rule for doubling slots matters most on 500, where the starved machines make the tail.
-- `ZonedFleet.NoSegmentPassesAThirdZoneWhileMachinesFailAndReturn` fails for one `HEARSAY_RIG_SEED` in twelve, which is 12. A machine sends one segment through a third zone 65 ms after its power returns, probably over its only link so far. The test excuses returning machines only as destinations.
+- `ZonedFleet.NoSegmentPassesAThirdZoneWhileMachinesFailAndReturn` failed for `HEARSAY_RIG_SEED=12`, since a machine that had just booted sent by its first link. [That is mended](standby.md#two-timers-that-were-left).
 - Slots that fit the round trip, four dimensions on 499 machines, and shunning fewer relays were not tried.

@@ -37,6 +37,31 @@ Our first form did not store the pulse at all. A new agent then seemed to serve 
 A new agent sends to the machines that its predecessor heard, and tells of its first links after 5 ms, not 50. A session wakes when its route comes, and is not paced after a gap under 500 ms.
 The trial paced no machine whose route was recent. But word of a returning machine's new agent may come after its route, and that would have ended the pacing of a zone's return. So only a session that was open before the gap stays open.
 
+### Two timers that were left
+
+In a simulated cube of 80 busy machines, of which a tenth restart with 60 ms between agents, a new agent's own backlog left 20 ms after its start. But messages *to* it waited far longer.
+
+- **Each neighbour spent its 50 ms between link states on nothing.** It advertised when the link opened, which changed nothing, since a link is usable only once the peer's state has come. Now only a state that is sent counts, and a link that becomes usable is searched at once.
+- **Half of the first segments outran word of the new links,** and were dropped by a relay. A new session takes 100 ms to try again. Now a relay keeps a segment that has no route for 50 ms, in a sixteenth of the links' memory.
+
+| Three rounds of 17,000 messages | Those to it that waited over 70 ms | Sent in the 20 ms after its start: p50, p90, most |
+|---|---|---|
+| Before | 478, 525, 432 | 39, 77, 138 |
+| The link states alone | 325, 280, 269 | 22, 40, 139 |
+| Keeping segments alone | 437, 450, 430 | 48, 61, 73 |
+| **Both** | 214, 215, 239 | 21, 37, 87 |
+| Those from it, with both | 157, 153, 163 | 17, 31, 48 |
+
+Among 36 idle machines the last message came 55 to 76 ms after the start, and now after 13 to 34. A sender could instead wait 20 ms for the relays, but every restart would pay that.
+
+The quicker link states showed three races that chance had hidden.
+
+- A neighbour's new state could overtake the new agent's own, and so lead to its predecessor for a moment. [A denial](a-zone-returns.md#why-sends-were-refused) now outlasts its link's return by 200 ms, unless a new state ends it.
+- A test of `freshest` had passed by its phase, on three seeds of eight. Word of a worker's end left at once, and its last ceiling up to 75 ms later, so answers were `awaited` between. They now leave together.
+- A link that is slow one way was called late by chance, in one run of twenty, since its answers seemed quicker than its round trip. It now gets that round trip, up to 100 ms. With no such limit, copies over throttled links stalled in three runs of ten, which we did not trace.
+
+A new agent also sent by its first link, even one into a third zone. That is how `ZonedFleet` failed for one seed in twelve. Its own segments now wait for a better link while such a one is under 300 ms old.
+
 ## Measurements
 
 One agent among 1,000 scripted machines of 8 workers, **before the relinking and the inherited pulse**. These are ms from its predecessor's last turn, as medians of three restarts in one run each. The host had a load of 43 on 32 cores, and one thread plays all the other machines, so the later rows are mostly noise.
@@ -58,6 +83,12 @@ One agent among 1,000 scripted machines of 8 workers, **before the relinking and
 HEARSAY_TRACE=trace LONE_RESTARTS=3 BENCH_STANDBY=1 hearsay-lone-agent --machines 1000 --warmup 6 --churn 0.3
 bench/restart_timeline.py trace
 ```
+
+Later, with the relinking, four hand-overs on a host with a load of 35 had their first turn after 42 to 65 ms, routes after 77 to 298, with a median of 101, and reliable answers after 140 to 351. One scripted thread answers all 27 handshakes there. **So 100 ms is still not shown.**
+Up to the first turn the profile is flat: of 52 ms of CPU, 8 are `fallocate`, about 8 the record, and 7 page faults.
+
+On 499 real machines of 8 workers under the whole churn, before the two timers went, each batch gave one second with a p99 of 176 to 342 ms, and the worst 5 s had 1.6 times the calm p99.
+98.6% of the polls of `silent` were usable, and all the others fell in 550 ms of the asker's own hand-over. A new agent waited 500 ms for routes to any machine that had died in the second before, which under that churn is likely. After so brief a gap it now stops waiting once it has heard nine tenths of the fleet. That cause is by reading, and the cure has run only in the simulator.
 
 ## Supervisors
 

@@ -235,7 +235,7 @@ bool Network::withdraw() {
 void Network::tick() {
   controller.publish(context_.policy, context_.now);
   links.tick();
-  link_states.ask();
+  link_states.tick();
   reservation.tick();
   record_carrier.tick();
   reshaping.tick();

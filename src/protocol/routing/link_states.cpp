@@ -7,6 +7,8 @@ namespace {
 constexpr Time kSpreadWithin = 10 * kMillisecond;
 // Of a link from the layout before. Its withdrawal says nothing of the machine at its end.
 constexpr std::uint8_t kLeftOverCost = kLastResortCost - 1;
+// A machine may be listed again for a new agent, whose own state is still on its way.
+constexpr Time kSuccessorAwaited = 200 * kMillisecond;
 
 }  // namespace
 
@@ -26,18 +28,33 @@ void LinkStates::State::put(Buffer& out, MachineId origin) const {
 
 // A new agent has yet to link with most of its neighbours, which says nothing of them.
 void LinkStates::note_denials(MachineId origin, const State& before, const State& after) {
-  const auto note = [&](const State& lister, bool is_denied) {
-    for (const Edge edge : lister.edges) {
-      if (edge.to >= states_.size() || (is_denied && edge.cost == kLeftOverCost)) continue;
-      State& other = states_[edge.to];
-      const auto back = std::ranges::lower_bound(other.edges, origin, {}, &Edge::to);
-      if (back == other.edges.end() || back->to != origin) continue;
-      const std::uint64_t bit = bit_of(static_cast<std::size_t>(back - other.edges.begin()));
-      other.denied = is_denied ? other.denied | bit : other.denied & ~bit;
-    }
-  };
-  if (before.identity == after.identity) note(before, true);
-  note(after, false);
+  for (const Edge edge : before.edges) {
+    if (edge.to < states_.size() && before.identity == after.identity &&
+        edge.cost != kLeftOverCost && after.bit_for(edge.to) == 0)
+      states_[edge.to].denied |= states_[edge.to].bit_for(origin);
+  }
+  for (const Edge edge : after.edges) {
+    if (edge.to >= states_.size()) continue;
+    State& other = states_[edge.to];
+    if (other.is_outdated() && before.bit_for(edge.to) == 0) other.denied |= other.bit_for(origin);
+    if ((other.denied & other.bit_for(origin)) != 0 && other.denials_end_at == 0)
+      other.denials_end_at = last_denial_ends_at_ = context_.now + kSuccessorAwaited;
+  }
+}
+
+void LinkStates::tick() {
+  ask();
+  for (std::size_t index = 0; last_denial_ends_at_ != 0 && index < states_.size(); ++index) {
+    State& state = states_[index];
+    if (state.denials_end_at == 0 || state.denials_end_at > context_.now) continue;
+    state.denials_end_at = 0;
+    for_each_bit(state.denied, [&](std::size_t place) {
+      if (lists(state.edges[place].to, static_cast<MachineId>(index)))
+        state.denied &= ~bit_of(place);
+    });
+    change_ = Change::links;
+  }
+  if (last_denial_ends_at_ <= context_.now) last_denial_ends_at_ = 0;
 }
 
 // An offer of mere lateness waits for the link's next frame, or every change anywhere would cost

@@ -38,12 +38,20 @@ class LinkStates {
     std::uint8_t handicap = 0;
     // The places of the edges that their other ends have given up since it came. Not on the wire.
     std::uint64_t denied = 0;
+    Time denials_end_at = 0;  // For those that are listed again, if any are.
 
     [[nodiscard]] bool is_outdated() const { return std::popcount(denied) >= 2; }
+    // Of `denied`, or 0 if there is no such edge.
+    [[nodiscard]] std::uint64_t bit_for(MachineId to) const {
+      const auto edge = std::ranges::lower_bound(edges, to, {}, &Edge::to);
+      return edge != edges.end() && edge->to == to
+                 ? bit_of(static_cast<std::size_t>(edge - edges.begin()))
+                 : 0;
+    }
     void put(Buffer& out, MachineId origin) const;
     [[nodiscard]] Change change_from(const State& before) const {
       return identity == before.identity && edges == before.edges && handicap <= kMostHandicap &&
-                     !before.is_outdated()
+                     before.denied == 0
                  ? Change::lateness
                  : Change::links;
     }
@@ -63,10 +71,7 @@ class LinkStates {
     if (offers_.on_offers(link, in)) ask();
   }
   void on_asks(Link& link, Reader& in) const { offers_.on_asks(link, in); }
-  // For those that are offered. Call each tick.
-  void ask() {
-    offers_.ask([](MachineId) { return true; });
-  }
+  void tick();
   void put_owed(Link& link);
   // The greatest in any other machine's state since the last call.
   Change take_change() { return std::exchange(change_, Change::none); }
@@ -77,6 +82,9 @@ class LinkStates {
   [[nodiscard]] std::span<const Edge> edges_of(MachineId machine) const {
     return machine < states_.size() ? states_[machine].edges : std::span<const Edge>{};
   }
+  [[nodiscard]] std::uint64_t own_sequence() const {
+    return context_.self < states_.size() ? states_[context_.self].sequence : 0;
+  }
   [[nodiscard]] unsigned handicap(MachineId machine) const {
     return machine < states_.size() ? states_[machine].handicap : 0;
   }
@@ -84,6 +92,11 @@ class LinkStates {
   // lead ways through it to all the other dead. One that runs answers a denial with a new state.
   [[nodiscard]] bool is_outdated(MachineId machine) const {
     return machine < states_.size() && states_[machine].is_outdated();
+  }
+  // Whether it lists the other, which has not lately denied that.
+  [[nodiscard]] bool confirms(MachineId machine, MachineId other) const {
+    return machine < states_.size() &&
+           (states_[machine].bit_for(other) & ~states_[machine].denied) != 0;
   }
   // Whether the machine itself says that it has a link to the other.
   [[nodiscard]] bool lists(MachineId machine, MachineId other) const {
@@ -93,6 +106,9 @@ class LinkStates {
   [[nodiscard]] std::size_t size() const { return states_.size(); }
 
  private:
+  void ask() {
+    offers_.ask([](MachineId) { return true; });
+  }
   void note_denials(MachineId origin, const State& before, const State& after);
   void replace(MachineId origin, State state, Link* from);
 
@@ -100,6 +116,7 @@ class LinkStates {
   const Links& links_;
   Offers offers_{context_, links_, kStateOffers};
   std::vector<State> states_;
+  Time last_denial_ends_at_ = 0;
   Change change_ = Change::none;
 };
 

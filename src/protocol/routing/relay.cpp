@@ -12,6 +12,9 @@ constexpr std::size_t kRelayedLimit = 2 << 20;
 // so there is none after these, or the segment would be dropped as looping though it has a way.
 constexpr std::size_t kSpareHops = 12;
 constexpr Time kSilenceWorthAFarStep = 300 * kMillisecond;
+// The first segments for a new agent outrun word of its links. Their sources have no round trip
+// to go by, and would take 100 ms to try again.
+constexpr Time kRouteAwaited = 50 * kMillisecond;
 constexpr std::size_t kLargestInATrickle = 4 << 10;
 // Express segments wait only for each other. One large message of theirs is not yet a queue.
 constexpr std::size_t kLongExpressQueue = 64 << 10;
@@ -66,14 +69,46 @@ Bytes SegmentEnd::bytes_for(const Link& link, std::size_t segment_bytes,
 }
 
 void Relay::update() {
-  queued_bytes_ = Arrivals::borrowed_bytes(context_.plan);
+  queued_bytes_ = Arrivals::borrowed_bytes(context_.plan) + unrouted_.size();
   for (Link* link : links_.neighbours()) {
     if (link->verdict != link->recalled_in && !link->answers()) recall(*link);
     link->recalled_in = link->verdict;
     queued_bytes_ += link->queued() + link->express.unread().size() + link->small.unread().size();
   }
+  if (!unrouted_.empty()) retry_unrouted();
   if (!unread_.empty()) send_recalled(unread_, true);
   if (!unsent_.empty()) send_recalled(unsent_, false);
+}
+
+bool Relay::keep_unrouted(SegmentHeader header, Bytes rest, Bytes end, Time until) {
+  const std::size_t size = rest.size() + end.size();
+  if (context_.now >= until || unrouted_.size() + size > context_.plan.link_bytes / 16 ||
+      queued_bytes_ + size > context_.plan.link_bytes / 2)
+    return false;
+  unrouted_.fixed(until);
+  unrouted_.fixed(header);
+  unrouted_.varint(size);
+  unrouted_.append(rest);
+  unrouted_.append(end);
+  return true;
+}
+
+void Relay::retry_unrouted() {
+  if (std::exchange(routes_version_, routes_.version()) == routes_.version() &&
+      context_.now < Reader(unrouted_.bytes()).fixed<Time>())
+    return;
+  const Buffer kept = std::exchange(unrouted_, {});
+  queued_bytes_ -= kept.size();
+  for (Reader in(kept.bytes()); !in.empty();) {
+    const auto until = in.fixed<Time>();
+    auto header = in.fixed<SegmentHeader>();
+    const Bytes rest = in.sized();
+    if (Link* onward = choose(header, rest.size(), 0, 0)) {
+      if (pass_on(onward, header, rest)) ++context_.metrics.segments_relayed;
+    } else if (!keep_unrouted(header, rest, {}, until)) {
+      ++context_.metrics.segments_dropped;
+    }
+  }
 }
 
 // On a starved machine links are late for its own reasons, and copies would add to its load.
@@ -189,8 +224,12 @@ Link* Relay::choose(SegmentHeader& header, std::size_t bytes, std::uint64_t came
 Link* Relay::exit_for(SegmentHeader header, std::size_t bytes, MachineId avoid,
                       bool can_wait) const {
   Link* link = choose(header, bytes, 0, bit_of_link_to(avoid));
-  return link != nullptr && has_room(*link, header, can_wait ? kOwnLimit : kRelayedLimit) ? link
-                                                                                          : nullptr;
+  if (link == nullptr) return nullptr;
+  // A new agent's links open one by one, so a better one is most likely about to.
+  if (context_.now - link->since < kSilenceWorthAFarStep && link->leaves_zone &&
+      (links_astray(header.destination) & link->bit) != 0)
+    return nullptr;
+  return has_room(*link, header, can_wait ? kOwnLimit : kRelayedLimit) ? link : nullptr;
 }
 
 void Relay::send(Link& link, SegmentHeader header, Bytes head, Bytes data) {
@@ -233,13 +272,16 @@ void Relay::send(Link& link, SegmentHeader header, Bytes head, Bytes data, const
 bool Relay::pass_on_dated(const Link& from, Link* onward, SegmentHeader header, Bytes rest) {
   SegmentEnd end = SegmentEnd::take(rest, header, from, context_);
   return pass_on(onward, header, rest,
-                 onward != nullptr ? end.bytes_for(*onward, rest.size(), context_) : Bytes());
+                 onward != nullptr ? end.bytes_for(*onward, rest.size(), context_)
+                                   : std::as_bytes(std::span(&end.date, 1)));
 }
 
 bool Relay::pass_on(Link* onward, SegmentHeader header, Bytes rest, Bytes end) {
   // While link states spread, a route can loop.
   const bool looping =
       header.hops > std::min<std::size_t>(routes_.machine_limit(), 64) + kSpareHops;
+  if (onward == nullptr && keep_unrouted(header, rest, end, context_.now + kRouteAwaited))
+    return false;
   if (looping || onward == nullptr || !has_room(*onward, header, kRelayedLimit)) {
     ++context_.metrics.segments_dropped;
     return false;

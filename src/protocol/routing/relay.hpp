@@ -104,6 +104,8 @@ class Relay {
   bool pass_on(Link* onward, SegmentHeader header, Bytes rest, Bytes end = {});
   bool pass_on_dated(const Link& from, Link* onward, SegmentHeader header, Bytes rest);
   void send_recalled(Buffer& records, bool are_copies);
+  bool keep_unrouted(SegmentHeader header, Bytes rest, Bytes end, Time until);
+  void retry_unrouted();
 
   Context& context_;
   const Links& links_;
@@ -114,6 +116,9 @@ class Relay {
   MachineSet to_date_;
   Buffer unsent_;  // Records that were recalled before they left,
   Buffer unread_;  // and after.
+  // Segments that had no route, oldest first, each behind the time at which it is dropped.
+  Buffer unrouted_;
+  std::uint64_t routes_version_ = 0;  // At their last try.
 };
 
 }  // namespace hearsay

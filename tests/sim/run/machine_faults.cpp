@@ -36,7 +36,15 @@ void Faults::hand_over() {
   computer.agent()->withdraw();
   undo_after(random_.spread(kMillisecond, 100 * kMillisecond), [this, &computer] {
     computer.kill_agent();
-    cluster_.start_agent(computer, random_.spread(kMillisecond, 200 * kMillisecond));
+    const Time gap = random_.spread(kMillisecond, 200 * kMillisecond);
+    cluster_.start_agent(computer, gap);
+    if (!random_.one_in(3)) return;
+    // The successor dies too, while it links or still shows its predecessor's pulse.
+    timeline_.after(gap + random_.spread(kMillisecond, 300 * kMillisecond), [this, &computer] {
+      if (healed_ || computer.agent() == nullptr || computer.station.paused) return;
+      computer.kill_agent();
+      cluster_.start_agent(computer, random_.spread(kMillisecond, 200 * kMillisecond));
+    });
   });
 }
 
