@@ -210,6 +210,7 @@ TEST(Bases, AreCutLessOftenWhileAMachineIsBehind) {
   const auto cut_in_three_seconds = [&] {
     return cut_in_a_second() + cut_in_a_second() + cut_in_a_second();
   };
+  const std::uint64_t usual = cut_in_three_seconds();
   // Bases are then an eighth of the interval apart, less half a tick. A few have rivals.
   constexpr std::uint64_t kMostWhileBehind = 3 * kSecond / (kShortest - kTick / 2) * 9 / 8;
   for (const Computer& from : rig.computers)
@@ -220,7 +221,7 @@ TEST(Bases, AreCutLessOftenWhileAMachineIsBehind) {
     rig.network.path(from.station, rig.computers[0].station).extra_delay = 0;
   cut_in_a_second();
   cut_in_a_second();
-  EXPECT_GT(cut_in_three_seconds(), kMostWhileBehind);
+  EXPECT_GT(cut_in_three_seconds(), std::max(kMostWhileBehind, usual * 4 / 5));
 }
 
 // Everybody sends to worker 0, in a fleet that stands in for one too large for streams to keep
