@@ -77,7 +77,7 @@ One agent among 1,000 scripted machines of 8 workers, **before the relinking and
 | Answers are reliable | 346 | 412 |
 
 **So a gap under 100 ms at 8,000 ids is not shown.** The trial that this began from reached 70 ms on a quieter host, but it put `fallocate` off. The landed relinking has not been timed, nor has the mapping of pages alone.
-[The instruments](trials/standby-instruments.patch) were made for commit 5aa4dffa, and need their hunks in `node.cpp` placed by hand. `COLD=1` leaves the mapped pages out.
+[The instruments](trials/standby-instruments.patch) apply to commit e411676b. `COLD=1` leaves the mapped pages out.
 
 ```sh
 HEARSAY_TRACE=trace LONE_RESTARTS=3 BENCH_STANDBY=1 hearsay-lone-agent --machines 1000 --warmup 6 --churn 0.3
