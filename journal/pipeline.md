@@ -44,3 +44,21 @@ What it gave up: it no longer shows `hold`, `freshest` or `known_by`. It scales 
 An independent tester (a model) found one wrong answer at once: a shard that had been taken over, and did not know, answered a query from memory. A request now waits for a save, as a batch does.
 
 Its eight tests replace 33, most of them of keepers and hand-overs. With resent batches counted again, four of the first seven fail. Their power loss kills every process and removes the run folders, but drops no unsynced write.
+
+## What became of the 33
+
+They were gone through again. Each that staged something which the example still promises has a successor, in `test_pipeline_troubles.py` unless it is one of the eight. All passed as first written, so they found no bug. The 24 cases take about 30 s, six at a time.
+
+| The old tests | Count | Now |
+|---|---|---|
+| Deploys, a kill and a query behind a backlog; an ingest's predecessors; a batch that fails after its ingest has left | 7 | `test_batches_that_wait_unread_count_once`, four ways, with a query meanwhile. Where they allowed losses, it allows none |
+| An ingest that stops amid lines or clients | 3 | `test_a_batch_that_a_gateways_end_cuts_short_counts_nothing` |
+| Replacing machines; an aggregator that moves | 2 | `test_machines_are_replaced_with_and_without_warning` |
+| The coordinator's orders | 2 | The reboot above, and `test_an_aggregator_that_never_heard_the_dead_machine_takes_over` |
+| A scale-in with a dead heir, cut short, stopped, beside another, or with an agent away | 6 | Four tests of scale-ins |
+| The last aggregator or keeper | 5 | `test_the_tables_outlast_the_last_aggregator_and_its_machine` |
+| A deploy with a paused agent | 1 | `test_a_deploy_with_a_paused_agent_while_the_other_crashes` |
+| Scaling, large state, bad lines, counters, what a query counts | 5 | The eight, and a line that is too long |
+| A late roll of gifts; a successor's `draining` flag | 2 | Nothing: neither exists any more |
+
+Two are new: a deploy within the grace moves no shard, and a power loss of all while shards move.

@@ -22,6 +22,7 @@ from conftest import BIN, PATIENCE
 TOP = Path(__file__).parents[2]
 GATEWAYS = ("gateway-0", "gateway-1")
 SHARDS = 12
+FED = "ab"  # The sources that write all the time.
 
 
 @pytest.fixture(scope="module")
@@ -46,7 +47,8 @@ class Rig:
         self.shell, self.program = shell, program
         self.workers, self.homes, self.batches, self.sent = {}, {}, {}, []
 
-    def start(self, aggregators=3):
+    def start(self, aggregators=3, grace="3s"):
+        self.grace = grace
         self.shell.boot("--machines 3 --workers 1")
         self.run_dir = self.shell.fleet()["run_dir"]
         for number in range(aggregators):
@@ -65,7 +67,7 @@ class Rig:
     def worker(self, name, machine=None):
         self.homes[name] = machine or self.homes[name]
         self.workers[name] = self.shell.start(
-            f"-fleet {self.run_dir}/{self.homes[name]} -http 127.0.0.1:0 -grace 3s"
+            f"-fleet {self.run_dir}/{self.homes[name]} -http 127.0.0.1:0 -grace {self.grace}"
             f" {name.split('-')[0]} {name}",
             self.program,
         )
@@ -82,16 +84,39 @@ class Rig:
             process.wait()
         shutil.rmtree(f"{self.run_dir}/{machine}")
 
+    def lose_power(self):
+        """Of every machine at once. All then start again."""
+        machines = list(self.shell.agents)
+        for machine in machines:
+            self.shell.agents[machine].send_signal(signal.SIGSTOP)
+        for machine in machines:
+            self.switch_off(machine)
+        for machine in machines:
+            self.machine(machine)
+        for name in self.workers:
+            self.worker(name)
+
+    def has_settled(self, *names):
+        """Whether each of those aggregators runs some shards, and they run each just once."""
+        logs = [self.workers[name].err.read_text() for name in names]
+        last_words = [dict(re.findall(r"(shard-\d+) (is here|has stopped)", log)) for log in logs]
+        counts = [list(words.values()).count("is here") for words in last_words]
+        return all(counts) and sum(counts) == SHARDS
+
+    def port_of(self, gateway):
+        port = re.search(r"HTTP on 127.0.0.1:(\d+)\n", self.workers[gateway].err.read_text())
+        return port and int(port[1])
+
     def shards_on(self, machine):
         members = self.shell.json("members shard -m m0", None)["members"]
         return sum(member["machine"] == machine for member in members)
 
     def ask(self, gateway, path, body=None):
         """The status and the text. A gateway that is not there counts as unavailable."""
-        port = re.search(r"HTTP on 127.0.0.1:(\d+)\n", self.workers[gateway].err.read_text())
+        port = self.port_of(gateway)
         if port is None:
             return 503, "it has yet to listen"
-        link = http.client.HTTPConnection("127.0.0.1", int(port[1]), timeout=PATIENCE)
+        link = http.client.HTTPConnection("127.0.0.1", port, timeout=PATIENCE)
         with contextlib.closing(link):
             try:
                 link.request("GET" if body is None else "POST", path, body)
@@ -125,7 +150,7 @@ class Rig:
 
     def await_writes(self):
         """Until each source has had a batch acknowledged that it began after this call."""
-        before = dict(self.batches)
+        before = {source: self.batches[source] for source in FED}
         for source, number in before.items():
             while self.batches[source] < number + 2:
                 assert not any(feed.done() and feed.result() is None for feed in self.feeds)
@@ -139,10 +164,10 @@ class Rig:
             while not stop.wait(0.05):
                 self.write(source)
 
-        for source in "ab":
+        for source in FED:
             self.write(source)
         with ThreadPoolExecutor() as pool:
-            self.feeds = [pool.submit(feed, source) for source in "ab"]
+            self.feeds = [pool.submit(feed, source) for source in FED]
             try:
                 yield
                 self.await_writes()

@@ -85,18 +85,10 @@ def test_shards_that_were_taken_over_unawares_answer_no_query(rig, shell):
     rig.assert_exact()
 
 
-def test_every_machine_loses_power(rig, shell):
+def test_every_machine_loses_power(rig):
     rig.start()
     with rig.feeding():
-        machines = list(shell.agents)
-        for machine in machines:
-            shell.agents[machine].send_signal(signal.SIGSTOP)
-        for machine in machines:
-            rig.switch_off(machine)
-        for machine in machines:
-            rig.machine(machine)
-        for name in rig.workers:
-            rig.worker(name)
+        rig.lose_power()
     rig.assert_exact()
 
 
@@ -123,6 +115,7 @@ def test_a_batch_counts_once_and_only_in_its_turn(rig):
         ("source=s&batch=2", b"api.a:1|c\napi.b:many|c", "api.b:many"),
         ("source=s&batch=2", b"api.c:NaN|g", "NaN"),
         ("source=s&batch=2", b"api.d:1|c|@0", "@0"),
+        ("source=s&batch=2", b"api." + b"x" * 200_000 + b":1|c", "1024 bytes"),
         ("source=s&batch=2", b":s:1|c", "key"),
         ("source=s&batch=2", b"api.a:1|c\n" * 53_000, "524288 bytes"),
         ("source=s&batch=0", lines, "counts from 1"),
