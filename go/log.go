@@ -3,13 +3,33 @@ package hearsay
 /*
 #include <hearsay/hearsay.h>
 
+#include <string.h>
+
+// A call into C costs more than a short record. But only such a call shows life, so one takes few.
+enum { most_batched = 64 };
+typedef struct {
+  size_t count;
+  size_t ends[most_batched];
+  char bytes[16 << 10];
+} record_batch;
+
 // By value, since whatever Go passes a pointer to goes on the heap.
-typedef struct { hearsay_code code; const char* bytes; size_t size; } next_record;
-static next_record read_record(hearsay_state_log* log, int64_t timeout_ns) {
-  const void* bytes = 0;
-  size_t size = 0;
-  const hearsay_code code = hearsay_log_next(log, timeout_ns, &bytes, &size);
-  return (next_record){code, (const char*)bytes, size};
+typedef struct { hearsay_code code; const char* bytes; size_t size; } last_record;
+
+// Fills the batch with records that have come. One that does not fit follows those. An error after
+// the first record is left to the next call, which meets it again.
+static last_record read_records(hearsay_state_log* log, int64_t timeout_ns, record_batch* batch) {
+  size_t end = 0;
+  for (batch->count = 0; batch->count < most_batched; batch->ends[batch->count++] = end) {
+    const void* bytes = 0;
+    size_t size = 0;
+    const hearsay_code code = hearsay_log_next(log, batch->count == 0 ? timeout_ns : 0, &bytes, &size);
+    if (code != HEARSAY_OK) return (last_record){batch->count == 0 ? code : HEARSAY_OK, 0, 0};
+    if (size > sizeof batch->bytes - end) return (last_record){code, (const char*)bytes, size};
+    if (size != 0) memcpy(batch->bytes + end, bytes, size);
+    end += size;
+  }
+  return (last_record){HEARSAY_OK, 0, 0};
 }
 
 // Given a void*, cgo would refuse bytes that lie in a struct with pointers.
@@ -21,6 +41,7 @@ import "C"
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 	"unsafe"
@@ -36,6 +57,8 @@ type LogStream struct {
 	stamp Stamp
 	turn  sync.Mutex
 	log   *C.hearsay_state_log // Nil once it is closed.
+	batch *C.record_batch
+	ready [][]byte // Read, and not yet given.
 }
 
 // A StateLog is a worker's own log. It reads as the commit that it goes on from. Once a write has
@@ -119,16 +142,46 @@ func (l *LogStream) wait(ctx context.Context, routine Code, call func(C.int64_t)
 func (l *LogStream) Stamp() Stamp { return l.stamp }
 
 // Next gives the next record, or fails with ErrEmpty after the last. Only then are those that it
-// gave a whole state. After the context's error it may be called again.
-func (l *LogStream) Next(ctx context.Context) (record []byte, err error) {
-	err = l.wait(ctx, ErrEmpty, func(slice C.int64_t) C.hearsay_code {
-		next := C.read_record(l.log, slice)
-		if next.code == C.HEARSAY_OK {
-			record = C.GoBytes(unsafe.Pointer(next.bytes), C.int(next.size))
+// gave a whole state. After the context's error it may be called again. A short record shares
+// up to 16 KiB of memory with its neighbours, so copy one that is to outlive them for long.
+func (l *LogStream) Next(ctx context.Context) (_ []byte, err error) {
+	for err = ended(ctx); err == nil; err = l.wait(ctx, ErrEmpty, l.readMore) {
+		if record, isReady := l.takeReady(); isReady {
+			return record, nil
 		}
-		return next.code
-	})
-	return record, err
+	}
+	return nil, err
+}
+
+func (l *LogStream) takeReady() (record []byte, isReady bool) {
+	l.turn.Lock()
+	defer l.turn.Unlock()
+	if len(l.ready) == 0 {
+		return nil, false
+	}
+	record, l.ready[0], l.ready = l.ready[0], nil, l.ready[1:]
+	return record, true
+}
+
+func (l *LogStream) readMore(slice C.int64_t) C.hearsay_code {
+	if len(l.ready) != 0 { // Another goroutine was first.
+		return C.HEARSAY_OK
+	}
+	if l.batch == nil {
+		l.batch = new(C.record_batch)
+	}
+	last := C.read_records(l.log, slice, l.batch)
+	l.ready = make([][]byte, 0, l.batch.count+1)
+	if ends := l.batch.ends[:l.batch.count]; len(ends) != 0 {
+		all, start := C.GoBytes(unsafe.Pointer(&l.batch.bytes), C.int(ends[len(ends)-1])), C.size_t(0)
+		for _, end := range ends {
+			l.ready, start = append(l.ready, all[start:end:end]), end
+		}
+	}
+	if last.size != 0 {
+		l.ready = append(l.ready, C.GoBytes(unsafe.Pointer(last.bytes), C.int(last.size)))
+	}
+	return last.code
 }
 
 // Close frees it, and every call then fails with ErrClosed. What was committed is still saved.
@@ -136,7 +189,7 @@ func (l *LogStream) Close() {
 	l.turn.Lock()
 	defer l.turn.Unlock()
 	C.hearsay_log_destroy(l.log)
-	l.log = nil
+	l.log, l.ready = nil, nil
 }
 
 // Append copies the record, and waits for room if the disk is behind. It fails with ErrTooLarge
@@ -165,6 +218,12 @@ func (l *StateLog) WantsRewrite() bool {
 // BeginRewrite comes before the whole state is appended again. Other appends and commits may come
 // between it and EndRewrite. The log must have been read to its end.
 func (l *StateLog) BeginRewrite() error {
+	l.turn.Lock()
+	hasUnread := len(l.ready) != 0
+	l.turn.Unlock()
+	if hasUnread {
+		return fmt.Errorf("%w: read the log to its end before you rewrite it", ErrInvalidArgument)
+	}
 	return l.try(noCode, func() C.hearsay_code { return C.hearsay_log_begin_rewrite(l.log) })
 }
 

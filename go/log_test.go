@@ -96,3 +96,22 @@ func TestALogsWaitsEndWithTheirContext(t *testing.T) {
 		f.fails(errorOf(w0.ReadLog(f.soon(), 0)), hearsay.ErrTimedOut)
 	}
 }
+
+func TestALogThatIsOnlyReadAheadCannotBeRewritten(t *testing.T) {
+	f := newFleet(t)
+	w0 := f.open("w0")
+	log := must(w0.OpenLog(f.ctx))
+	for _, record := range []string{"a", "", "b"} {
+		check(log.Append(f.ctx, []byte(record)))
+	}
+	check(w0.WaitForCopies(f.ctx, must(log.Commit())))
+	log.Close()
+	check(w0.Close(f.ctx))
+
+	log = must(f.open("w0").OpenLog(f.ctx))
+	defer log.Close()
+	f.equal(string(must(log.Next(f.ctx))), "a")
+	f.fails(log.BeginRewrite(), hearsay.ErrInvalidArgument)
+	f.equal(f.records(&log.LogStream), []string{"", "b"})
+	check(log.BeginRewrite())
+}
