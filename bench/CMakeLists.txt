@@ -9,6 +9,7 @@ target_link_libraries(hearsay-bench PRIVATE hearsay_bench)
 
 add_subdirectory(compare)
 add_subdirectory(interfaces)
+add_subdirectory(log_lines)
 add_subdirectory(training)
 # It has an `operator new` of its own, as the sanitizers do.
 if(NOT HEARSAY_SANITIZE)

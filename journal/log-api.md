@@ -48,6 +48,22 @@ Rows of 100 bytes, with a commit every 10,000, until all are saved. Three agents
 
 The program's peak memory was 9 to 11 MiB at both sizes. Go reads slowest, probably since each record is a call into C, under two locks. Python takes 64 KiB of records with each call.
 
+### Lines of a file
+
+`bench/log_lines/line_times.py` appends a file's lines through each interface, reads them back and compares. The files were 200 and 1.1 million lines of the system's C headers (40 MB), and 6,673 random lines of lognormal sizes up to 500 KB (64 MB). These are whole processes, the least of three runs, on a busy host, so go by the CPU. Each cell is seconds, and CPU seconds.
+
+| | Append 200 | Read | Append the headers | Read | Append the uneven | Read |
+|---|---|---|---|---|---|---|
+| C++ | 0.023, 0.004 | 0.006, 0.004 | 0.47, 0.15 | 0.13, 0.11 | 0.48, 0.04 | 0.08, 0.06 |
+| C | 0.020, 0.004 | 0.006, 0.004 | 0.45, 0.15 | 0.14, 0.11 | 0.50, 0.04 | 0.08, 0.06 |
+| Go | 0.048, 0.015 | 0.013, 0.013 | 0.63, 0.35 | 0.29, 0.27 | 0.71, 0.08 | 0.20, 0.16 |
+| Python | 0.139, 0.105 | 0.100, 0.098 | 0.77, 0.44 | 0.48, 0.43 | 0.93, 0.21 | 0.21, 0.16 |
+| The program | 0.025, 0.011 | 0.012, 0.010 | 0.55, 0.19 | 0.29, 0.24 | 0.62, 0.05 | 0.13, 0.10 |
+
+A tenth of a second of Python's is its start. Without that, the worst gap was Go's read of short records: 0.41 s of CPU, or four times C's. Taking 64 records with each call into C made it 0.31, and one allocation for them all 0.27. Only that cell of Go's is from after the second change.
+Go's append still makes a call for each record. Gathering them would put off the error of a full quota, which must name the record that was not appended.
+A first reading of 1.3 s for Python was the test's own fault: `PYTHONUNBUFFERED` was set.
+
 ## Open
 
 - A log is read only once it is sure. So while most witnesses are away, a backup still has an unsure published state, but no log at all.
