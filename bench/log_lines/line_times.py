@@ -63,7 +63,7 @@ def trial(name: str, file: Path) -> tuple[float, ...]:
 
 
 def main() -> None:
-    build_go = [HERE.parents[1] / "scripts/with-go", BUILD, "go", "build", "-o"]
+    build_go: Command = [HERE.parents[1] / "scripts/with-go", BUILD, "go", "build", "-o"]
     subprocess.run([*build_go, BIN / "log_lines_go"], cwd=HERE / "go", check=True)
     os.environ.pop("PYTHONUNBUFFERED", None)
     os.environ["PYTHONPATH"] = str(BUILD / "python")
