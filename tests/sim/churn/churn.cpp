@@ -100,7 +100,7 @@ void Churn::step_tenants() {
 void Churn::check_one_home(const Tenant& opened) const {
   for (const Tenant& other : tenants_) {
     if (&other != &opened && other.is_open() && opened.is_open() && other.id() == opened.id() &&
-        !taken_over_.contains(opened.name()) && !usurper_.may_have_taken(opened.name()) &&
+        !taken_over_.contains(opened.name()) && !usurper_.has_taken(opened.name()) &&
         !cloned_.contains(other.computer().machine()) &&
         !cloned_.contains(opened.computer().machine()))
       violate("two homes", "{} is open twice", opened.name());

@@ -28,15 +28,23 @@ void Usurper::begin() {
   }
 }
 
+bool Usurper::is_placed(const std::string& name, MachineId machine) const {
+  const RecordedWorker* worker = estate_.record().workers.find(name);
+  return worker != nullptr && !worker->retired && worker->machine == machine;
+}
+
 void Usurper::step(bool may_begin) {
+  for (const auto& [name, machine] : left_open_) {
+    if (is_placed(name, machine)) taken_.insert(name);
+  }
   if (!attempt_) return may_begin ? begin() : void();
   auto& [joiner, victim, opened_at, began] = *attempt_;
   if (victim->opened_at() != opened_at || !is_untouchable(*victim, began)) {
-    taken_.insert(joiner.name);
+    left_open_.emplace(joiner.name, joiner.computer->machine());
+    if (is_placed(joiner.name, joiner.computer->machine())) taken_.insert(joiner.name);
     return attempt_.reset();
   }
-  const RecordedWorker* worker = estate_.record().workers.find(joiner.name);
-  if (worker != nullptr && !worker->retired && worker->machine == joiner.computer->machine()) {
+  if (is_placed(joiner.name, joiner.computer->machine())) {
     violate("usurped", "c{} has taken {}, which runs on c{}", joiner.computer->index(), joiner.name,
             victim->computer().index());
   }

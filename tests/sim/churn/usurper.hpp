@@ -21,8 +21,8 @@ class Usurper {
   // Call before the tenants' own steps. Fails with `usurped` if a worker was taken that runs on a
   // machine with no trouble.
   void step(bool may_begin);
-  // Whether it may have taken that worker from a machine in trouble.
-  [[nodiscard]] bool may_have_taken(const std::string& name) const { return taken_.contains(name); }
+  // Whether it has taken that worker from a machine in trouble.
+  [[nodiscard]] bool has_taken(const std::string& name) const { return taken_.contains(name); }
 
  private:
   struct Attempt {
@@ -34,12 +34,15 @@ class Usurper {
 
   void begin();
   [[nodiscard]] bool is_untouchable(const Tenant& tenant, Time since);
+  [[nodiscard]] bool is_placed(const std::string& name, MachineId machine) const;
 
   Estate& estate_;
   const std::list<Tenant>& tenants_;
   Troubles& troubled_at_;
   Tally& tally_;
   std::optional<Attempt> attempt_;
+  // Attempts whose victim got into trouble, and which may still be granted.
+  std::set<std::pair<std::string, MachineId>> left_open_;
   std::set<std::string> taken_;
 };
 
