@@ -23,5 +23,7 @@ No message was repeated, reordered or lost in silence, and no fetch was wrong. T
 | `saved_state_is_resumed` | 1 of 4,000 | One of those six gave no sure answer |
 | `memory_bound` | 967 of 390,945 | Recorders on many machines reached 33.3 MiB, against 32 |
 
+Whether the library passed its bound is not settled. The rule counts the whole process, and by an independent tester's reading (a model) the recorder's own tables take 1.3 to 1.9 MB among 4,000 ids. The excess was 1.4 MB. A client with no tables would tell.
+
 **This load is heavier than the job.** Two ticks a second from each of 4,000 workers left 12% of the messages exact, where 66 machines had 99%. Over the whole run, faults included, 26 million sends were refused.
 So the next run should tell the ticks from the faults, with one run that has none of each, and keep digests of about 300 KiB.

@@ -29,16 +29,21 @@ bool Pauses::note_heard(const Computer& listener, const Voice& voice, std::size_
     return one.replaced == voice.boot && one.heard_since > (was_met_earlier ? 0 : kGreetingBytes);
   });
   const std::size_t lookalikes_before = lookalikes.size();
+  const std::size_t bytes_before = is_known ? known->second.bytes : 0;
   // A new agent remembers only one boot of each neighbour.
   for (const auto& [boot, other] : boots) {
-    if (was_met_earlier || boot == voice.boot || other.voice.machine != voice.machine) continue;
+    if (boot == voice.boot || other.voice.machine != voice.machine) continue;
+    // Once another boot has been heard, a late greeting of one that only greeted is a stranger's.
+    if (was_met_earlier &&
+        (bytes_before > kGreetingBytes || other.heard_at <= known->second.heard_at))
+      continue;
     const Time gain = voice.greeted_wall - other.voice.told_wall;
     if (gain < kLeastGain) continue;
     gains.push_back({boot, listener.now(), listener.agent_started_at});
     if (const Time overlap = other.heard_at - voice.started_at; overlap > 0)
       lookalikes.push_back({boot, std::min(gain, overlap + kSecond)});
   }
-  boots[voice.boot] = {voice, now, listener.agent_started_at};
+  boots[voice.boot] = {voice, now, listener.agent_started_at, bytes_before + bytes};
   return lookalikes.size() != lookalikes_before;
 }
 

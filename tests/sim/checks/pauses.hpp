@@ -23,6 +23,7 @@ class Pauses {
     Voice voice;  // As last heard.
     Time heard_at = 0;
     Time heard_by = 0;  // The start of the listener's agent that heard it.
+    std::size_t bytes = 0;
   };
   // A clone that has greeted with a wall clock ahead of its original's.
   struct Lookalike {
