@@ -128,4 +128,5 @@ Nobody has followed these.
 - Chaos `requests` with seed 11060 failed `saving_goes_on`. Its faults take most witnesses' disks, after which the record [must wait for a recovery](bugs/fixed/replaced-pair-runs-on.md), which the driver did not make. It does now, and that seed passed.
 - `OldDiskWithoutRecord.KeepsItsCopiesAsideWhereTheyOutliveNoSave` failed with 16 of 30 values of `HEARSAY_RIG_SEED`, only in its count of unclaimed copies. Its disk had five old incarnations, since a dropped one is not blanked. Most likely the count was four only where the member's record lagged behind the save, so that the index took the copies first and kept four. That was not confirmed. The fetch was right either way.
 - Two lines of faults.md were called possibly weaker than at 3cb2bf44. Neither is. Expiry went by the machine's own clock then too, with no wait and no mark: the wait of up to 1.2 s is new, and is in the changelog. An old home can send after its successor opens only if a `take_over` was wrong, which the promises then excluded whole.
-- Seed 485 failed as `clock` on 56792a9f, by the check's fault. An agent had read only two greetings of a neighbour's boot, and forgot it when the next boot spoke. A third greeting came a second late, with a wall clock 368 s ahead, so the agent rightly called that time unsure. The check now takes such a boot for a stranger too. It may be the cause of 5100073, which was not rerun.
+- Seed 485 failed as `clock` on 56792a9f, by the check's fault. An agent had read only two greetings of a neighbour's boot, and forgot it when the next boot spoke. A third greeting came a second late, with a wall clock 368 s ahead, so the agent rightly called that time unsure. The check now allows that, and still excuses no added time for it. It may be the cause of 5100073, which was not rerun.
+- A second reader (a model) saw more in that case. If the live boot then stays unheard for 0.4 s, the dead one looks like a clone, and the agent may add its uptime as a pause. Messages would then expire early, which the manual allows only beside a clone. It was only read, and is not staged.

@@ -34,13 +34,14 @@ bool Pauses::note_heard(const Computer& listener, const Voice& voice, std::size_
   for (const auto& [boot, other] : boots) {
     if (boot == voice.boot || other.voice.machine != voice.machine) continue;
     // Once another boot has been heard, a late greeting of one that only greeted is a stranger's.
+    // That may make time unsure, but excuses no pause.
     if (was_met_earlier &&
         (bytes_before > kGreetingBytes || other.heard_at <= known->second.heard_at))
       continue;
     const Time gain = voice.greeted_wall - other.voice.told_wall;
     if (gain < kLeastGain) continue;
     gains.push_back({boot, listener.now(), listener.agent_started_at});
-    if (const Time overlap = other.heard_at - voice.started_at; overlap > 0)
+    if (const Time overlap = other.heard_at - voice.started_at; overlap > 0 && !was_met_earlier)
       lookalikes.push_back({boot, std::min(gain, overlap + kSecond)});
   }
   boots[voice.boot] = {voice, now, listener.agent_started_at, bytes_before + bytes};
