@@ -1,6 +1,6 @@
 # The recorded run on real machines
 
-`hearsay-chaos host` ran on two-core machines with eight recorders each, at 2,000 messages a second and its default of one tick in 1,000 sends. [The script](measured/recorded-host.txt) is one machine's part. Each machine killed a worker or its agent every 40 s on average.
+`hearsay-chaos host` ran on two-core machines with eight recorders each, at 2,000 messages a second and its default of one tick in 1,000 sends. [The script](measured/recorded-host.sh), tidied since, is one machine's part. Each machine killed a worker or its agent every 40 s on average.
 Two machines lost their disks, one was paused for 7 s, a third of them was cut off, and that third was then off for 7 s. The last 27 s were judged as sound, and the last 8 as calm. **No run passed.**
 
 | Machines | Build | Million sent | Rules broken |
