@@ -60,7 +60,7 @@ An idle worker still shows life ten times a second, and each sign is taken, repo
 | **Its thread's busy share**, % | 50, 45, 57 | **62, 52, 58** |
 | With the default tuning, which spends spare CPU on frames | 71, 60, 69 | 74, 63, 71 |
 
-**The aim of a half is missed, and the agent is about 15% dearer than 3cb2bf44 here.** Residents take 0.25 µs more, channels 0.15, and sessions, the node and readings of the clock about 0.1 each. The last two are probably the bounded turn's. No one commit was blamed.
+**The aim of a half is missed, and the agent was about 15% dearer than 3cb2bf44 in these runs**, which [did not repeat](#the-15-did-not-repeat). Residents take 0.25 µs more, channels 0.15, and sessions, the node and readings of the clock about 0.1 each. The last two are probably the bounded turn's. No one commit was blamed.
 
 | Workers x messages a second | Cores | The agent, µs | Workers, µs | Together, cores | The agent's MiB in use |
 |---|---|---|---|---|---|
@@ -72,6 +72,34 @@ An idle worker still shows life ten times a second, and each sign is taken, repo
 | 64 x 2,000 | 12 | 8.6, 6.5, 6.2 | 14.8, 11.4, 7.5 | 2.3 | 575 |
 
 The first four ran side by side. They have no published state or questions, and no real network. The last fills the thread: it refused 95,000 sends in its first run, and in its third was still working off a backlog.
+
+### The 15% did not repeat
+
+A search for the change that cost it found none. Each run was `--machines 250 --workers-each 32 --rate 2000 --warmup 6 --seconds 5 --idle 1 --silence 10`, with the tuning above and six `--cores`. Four ran side by side in shuffled places, on eight cores each of a 32-core virtual AMD EPYC, built with `-O2 -g1`. All passed their checks. The figure is computed alike in each commit, though later workers and scripts also time their messages.
+
+| Untrained | The agent's µs a message, in six rounds | Median |
+|---|---|---|
+| 3cb2bf44 | 11.53, 12.63, 11.80, 11.02, 11.72, 12.04 | 11.8 |
+| fd1ca228, before the bounded turn | 12.03, 12.15, 11.85, 11.43, 11.61, 11.89 | 11.9 |
+| 65840bdf | 12.43, 12.56, 11.82, 11.79, 11.73, 12.55 | 12.1 |
+| 442f51c1 | 12.47, 12.90, 12.18, 12.24, 12.11, 13.02 | 12.4 |
+| 7679a751 | 11.12, 11.69, 11.13, 10.49, 11.22, 11.51 | 11.2 |
+| b8012b47 | 11.49, 11.43, 11.13, 11.10, 11.48, 11.83 | 11.5 |
+| d27613da | 11.55, 11.02, 11.65, 11.19, 11.06, 11.46 | 11.3 |
+| 56792a9f | 10.69, 9.68, 10.58, 11.10, 11.70, 11.19 | 10.9 |
+
+Trained builds then ran on a fresh machine, two of each at once. Its host kept the cores waiting for 32 to 102 s in all in each round, but for only 2 s in the fifth. In the untrained rounds that was under 1 s.
+
+| Trained, round | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| 3cb2bf44 | 13.69, 13.43 | 13.49, 13.47 | 13.48, 13.35 | 11.93, 11.90 | 11.15, 10.57 | 11.12, 11.01 |
+| d27613da | 12.77, 12.45 | 12.68, 12.96 | 12.90, 12.76 | 11.34, 11.03 | 10.05, 9.89 | 10.88, 10.39 |
+
+- **Shown: in these runs d27613da is no dearer than 3cb2bf44.** Trained, it was 4 to 8% cheaper in every round. Untrained, its median is 4% lower, which is within the spread.
+- The only clear step is a fall of 10%, between 442f51c1 and 7679a751. The rise of 5% before it is within the spread.
+- Readings of the clock take 0.04 to 0.1 µs from 65840bdf on, and were too few to list before. That fits the bounded turn, whose `Turn::has_time` reads the clock before each piece of work. It is under 1%.
+- **Not shown: why the three earlier pairs differed**, by 23, 15 and 2%. One build's own runs differed by 25% there, so chance may explain it. But all runs here cost more than those, so a loss that shows only with the caches to itself is not ruled out. Each commit was trained once.
+- The aim of a half is still missed: 9.9 µs for 64,000 messages a second is 63%.
 
 ## Shards, if one thread is to be passed
 
