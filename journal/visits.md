@@ -188,3 +188,17 @@ Trained builds, in turn with 3cb2bf44 and the bare forwarder:
 Do cheaper canvasses and reviews of sets bring 65 machines of 128 workers within a p99 of 500 ms, and a start within 10 s?
 
 [In two runs of three](where-the-time-goes-trained.md#dense-machines). The visit cost 12 core-hours.
+
+## The release
+
+Trained builds of the candidate for 0.5.0, after a rehearsal of the scripts on seven machines. On as many of 1,000 as can be had:
+
+1. Which rows of [the targets](targets.md) does it meet, in turn with 3cb2bf44 and the bare forwarder: calm, under churn, with a zone lost, and at rising loads?
+2. Does the default memory now serve 7,984 workers?
+3. Does the recorded run keep every rule? If not, does it without ticks, which the job does not have?
+
+On 66 machines:
+
+4. How does it compare with ZeroMQ and NATS, at the job's load and at an eighth of it?
+5. Do dense machines meet their row in every run?
+6. Does a large log survive a real power loss, and how fast is it read elsewhere?
