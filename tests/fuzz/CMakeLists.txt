@@ -4,7 +4,7 @@ if(HEARSAY_SANITIZE STREQUAL thread)
 endif()
 
 add_library(hearsay_fuzz_targets STATIC copies.cpp differences.cpp disk.cpp links.cpp mailbox.cpp
-  enrolment.cpp fleet_record.cpp log_room.cpp logs.cpp scribble.cpp tls.cpp)
+  enrolment.cpp fleet_record.cpp log_room.cpp logs.cpp pulls.cpp scribble.cpp tls.cpp)
 target_link_libraries(hearsay_fuzz_targets PUBLIC hearsay_chamber hearsay_agent)
 
 add_library(hearsay_fuzz_tests OBJECT seeded_test.cpp)
@@ -18,7 +18,7 @@ gtest_discover_tests(fuzz_test)
 # The script `run` makes such a build.
 if(HEARSAY_SANITIZE MATCHES fuzzer-no-link)
   foreach(target IN ITEMS links differences mailbox record spill tls_records tls_handshake copies
-      fleet_record listeners changes enrolment log_head log_pages log_room)
+      fleet_record listeners changes enrolment log_head log_pages log_room pulls)
     add_executable(fuzz-${target} libfuzzer_main.cpp)
     target_compile_definitions(fuzz-${target} PRIVATE HEARSAY_FUZZ_TARGET=${target})
     target_link_libraries(fuzz-${target} PRIVATE hearsay_fuzz_targets -fsanitize=fuzzer)

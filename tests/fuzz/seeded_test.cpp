@@ -47,7 +47,7 @@ INSTANTIATE_TEST_SUITE_P(
                     Target{"fleet_record", fleet_record, 3000}, Target{"listeners", listeners, 200},
                     Target{"changes", changes, 100}, Target{"enrolment", enrolment, 5000},
                     Target{"log_head", log_head, 5000}, Target{"log_pages", log_pages, 3000},
-                    Target{"log_room", log_room, 200}));
+                    Target{"log_room", log_room, 200}, Target{"pulls", pulls, 40}));
 
 }  // namespace
 }  // namespace hearsay::fuzz

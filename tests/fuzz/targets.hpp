@@ -30,6 +30,8 @@ void log_pages(Bytes input);
 // The input says what a worker scribbles on the rings and desks of logs, and when its agent
 // restarts.
 void log_room(Bytes input);
+// The input edits the records by which agents pull pages and survey their waits.
+void pulls(Bytes input);
 // The input edits the fleet record's entries, snapshots, words or file.
 void fleet_record(Bytes input);
 // The input edits a queue that has spilled to disk.
