@@ -114,6 +114,7 @@ def test_a_fleet_starts_by_the_file_key_and_folders_of_a_release(shell, release)
     unpack_fleet(shell, release)
     shell.start_agents(*MACHINES)
     check_all_is_saved(shell, release)
+    assert all("empty disk" not in agent.err.read_text() for agent in shell.agents.values())
 
 
 def test_what_level_7_saved_outlasts_the_end_of_the_upgrade_and_a_boot(shell):
@@ -185,3 +186,15 @@ def test_only_the_operator_gives_up_what_0_2_lost_with_its_run_folders(shell):
     shell.start_agents(*MACHINES)
     shell.until("fetch w0 -m m0", 1)
     assert int(shell.json("publish --as w0 next")["stamp"]["incarnation"]) > 417412162585641
+
+
+def test_a_fleet_of_0_1_goes_on_with_its_file_key_and_incarnations(shell):
+    unpack_fleet(shell, "0.1.2")
+    for machine in MACHINES:
+        assert f"hearsay upgrade -m {machine}" in shell.run(f"agent -m {machine}", 3)
+        shell.run(f"upgrade -m {machine} --without-state")
+    shell.start_agents(*MACHINES)
+    shell.until("fetch w0 -m m1", 1)
+    assert int(shell.json("publish --as w0 next")["stamp"]["incarnation"]) > 418826491199488
+    logs = "".join(agent.err.read_text() for agent in shell.agents.values())
+    assert "empty disk" not in logs and "damaged" not in logs
