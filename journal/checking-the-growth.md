@@ -10,7 +10,7 @@ An independent tester (a model), who wrote none of it, read the new code and ran
 | 2 | Two paused readers kept a send to a third, stopped worker waiting for good. New in a95a35f5 | Fixed in da165943, and rerun |
 | 2 | An `open_log` that timed out while it folded a full head could not be called again. New in d9f3ce00 | Fixed in 86f30c53, and rerun. A new incarnation still starts the copy afresh, so `hearsay log append` may need a longer `--timeout` |
 | 2 | Asks for pages timed out behind earlier ones. At 1.5 Mbit/s a repair took 221 s, for 89 before 76ce59fe | Fixed in b2a6e650: 77 s. These are single runs, so the next find may have had a part |
-| 2 | [At 1 Mbit/s a log's copy mostly stalls](bugs/narrow-link-stalls-log-copy.md), as at b8012b47 | Open |
+| 2 | [At 1 Mbit/s a log's copy mostly stalls](bugs/fixed/narrow-link-stalls-log-copy.md), as at b8012b47 | Fixed since |
 | 3 | 35,000 lingering files of short runs held a start and its save up for 1 s | Bounded in 6e592c0c. Not rerun |
 | 3 | A member of `worker_group` can retire another's log once it has rewritten it | It could already bury that state, so [the fix's page](bugs/fixed/worker-group-deletes-joined-state.md) now says so |
 | 3 | The manual's first listing of logs did not compile on Debian 12 | Mended in 5cb6625f. Not rerun |

@@ -64,6 +64,6 @@ Every failure of the pace was one mistake: taking a delay for its own queue.
 | A round is a round trip | At 0.1 ms the agents' own turns looked like a queue, and a read fell from 444 MB/s to 87. This was in the source for half an hour | A round lasts 2 ms at least |
 | A lasting delay will raise the least round trip | With a delay of 1.4 ms that came and went, probably of slots, one quick answer put it back: 72 MB/s for 520 in the simulator | Two cuts that do not help are undone, and their delay is excused for a while, up to 2 ms |
 | The lane's bytes are the pages in flight | By reading, a stream of large messages would have shut pages out | It counts its own |
-| An ask is lost after 32 s | Six of 1 MiB take longer on a narrow link, so a repair at 1.5 Mbit/s took 221 s for 89. An independent tester (a model) found that | The time counts from that source's last answer to an earlier ask. It now takes 77 s. At 1 Mbit/s it can still stall, for an older reason, which has a bug page |
+| An ask is lost after 32 s | Six of 1 MiB take longer on a narrow link, so a repair at 1.5 Mbit/s took 221 s for 89. An independent tester (a model) found that | The time counts from that source's last answer to an earlier ask. It now takes 77 s. At 1 Mbit/s it stalled for [an older reason](bugs/fixed/narrow-link-stalls-log-copy.md) |
 
 Not tried: pulling from two members at once, and a floor at the best rate seen lately, as in BBR.

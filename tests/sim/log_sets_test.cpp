@@ -218,6 +218,22 @@ TEST_F(LongCopies, EndOverAVeryNarrowLink) {
   EXPECT_GT(rig->computers[1].disk.logs.pages_written * kPageBytes, 100 * kNarrow);
 }
 
+// Such a link keeps stalling. What was asked for before a stall takes a minute to send.
+TEST_F(LongCopies, EndOverAVeryNarrowLinkThatStalls) {
+  constexpr std::int64_t kNarrow = 100'000;
+  boot(2, kSlow);
+  Computer& puller = rig->computers[1];
+  rig->network.path(rig->computers[0].station, puller.station).throttle = kNarrow;
+  commit(60 * kSecond);
+  for (int stall = 0; stall < 5; ++stall) {
+    rig->cut(rig->computers[0], puller);
+    rig->run_for(2 * kSecond);
+    rig->mend(rig->computers[0], puller);
+    rig->run_for(28 * kSecond);
+  }
+  EXPECT_GT(puller.disk.logs.pages_written * kPageBytes, 75 * kNarrow);
+}
+
 // A desk, or three usual stretches, hold a third of what is on its way there.
 TEST_F(LongCopies, BorrowMemoryForAFastLink) {
   boot(4, kFast);

@@ -10,7 +10,7 @@ namespace hearsay {
 struct PageAsk {
   std::uint64_t number = 0;
   RunKey run;
-  PageRange range;
+  PageRange range;  // An empty one withdraws the ask of that number.
 
   void put(Buffer& out) const {
     out.varint(number);
@@ -22,7 +22,6 @@ struct PageAsk {
   static PageAsk take(Reader& in) {
     PageAsk ask{in.varint(), {in.fixed<Owner>(), in.fixed<RunId>()}, {in.below(kPageLimit), 0}};
     ask.range.end = ask.range.first + in.below(kPageLimit - ask.range.first + 1);
-    if (ask.range.empty()) in.fail();
     return ask;
   }
 };

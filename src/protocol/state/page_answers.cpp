@@ -15,8 +15,13 @@ void put_given(Lane& lane, const PagesGiven& given) {
 
 void PageAnswers::on_ask(MachineId machine, Reader& in) {
   const PageAsk ask = PageAsk::take(in);
-  if (in.ok() && owed_.add(machine, {.ask = ask, .is_long = logs_.is_wide(ask.range)}))
-    sessions_.wake(machine, context_.now);
+  if (!in.ok()) return;
+  if (ask.range.empty()) {
+    owed_.settle(machine, [&](const Owed& owed) { return owed.ask.number == ask.number; });
+  } else if (!owed_.add(machine, {.ask = ask, .is_long = logs_.is_wide(ask.range)})) {
+    return;
+  }
+  sessions_.wake(machine, context_.now);
 }
 
 void PageAnswers::tick() {

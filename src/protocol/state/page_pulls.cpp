@@ -5,6 +5,11 @@ namespace {
 
 using Sequel = PagesGiven::Sequel;
 
+void put_ask(Lane& lane, const PageAsk& ask) {
+  put_record(lane.out, Record::page_ask, [&] { ask.put(lane.out); });
+  lane.expedite();
+}
+
 }  // namespace
 
 void PagePulls::get(WorkerId subject, SharedStretch stretch, MachineId hint, Stamp saved,
@@ -67,13 +72,16 @@ void PagePulls::end_ask(std::uint64_t number, Sequel sequel, Stamp newest) {
 
 bool PagePulls::fill(Session& session) {
   Lane& lane = session.small();
+  for (auto [one, end] = withdrawn_.equal_range(session.peer); one != end;) {
+    if (!session.has_room(lane)) return true;
+    put_ask(lane, {one->second, {}, {}});
+    one = withdrawn_.erase(one);
+  }
   for (auto& [number, get] : gets_) {
     if (get.is_sent || get.sources.front() != session.peer || session.peer == context_.self)
       continue;
     if (!session.has_room(lane)) return true;
-    const PageAsk ask{number, get.stretch->run(), get.stretch->unfilled()};
-    put_record(lane.out, Record::page_ask, [&] { ask.put(lane.out); });
-    lane.expedite();
+    put_ask(lane, {number, get.stretch->run(), get.stretch->unfilled()});
     get.is_sent = true;
   }
   return false;
@@ -97,6 +105,7 @@ void PagePulls::on_pages(MachineId machine, Reader& in) {
 }
 
 void PagePulls::on_reset(MachineId machine) {
+  withdrawn_.erase(machine);
   for (auto& [number, get] : gets_) get.is_sent &= get.sources.front() != machine;
 }
 
@@ -112,6 +121,9 @@ void PagePulls::tick() {
     } else if (!placement_.may_answer(source, get.asked_at) ||
                context_.now - get.asked_at > 8 * context_.tuning.state.answer_timeout) {
       unanswered.push_back(number);
+      if (!get.is_sent) continue;
+      withdrawn_.emplace(source, number);
+      sessions_.wake(source, context_.now);
     } else if (!get.is_sent) {
       sessions_.wake(source, context_.now);
     }

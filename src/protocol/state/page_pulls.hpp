@@ -72,6 +72,9 @@ class PagePulls {
   const LogPages& pages_;
   LogStore& logs_;
   std::map<std::uint64_t, Get> gets_;  // By the number of the present ask.
+  // Asks that have been given up, by source, until it is told. It would send all their pages in
+  // vain, ahead of later ones, and on a narrow link nothing else would ever get through.
+  std::multimap<MachineId, std::uint64_t> withdrawn_;
   std::uint64_t numbers_ = 0;
 };
 
