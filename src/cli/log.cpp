@@ -29,7 +29,11 @@ class Committer {
         worker_(open_worker({.fleet = options.fleet, .name = options.worker}, Role::only_sends,
                             options.timeout)
                     .release()),
-        log_(must(worker_->open_log(deadline(), replaces ? newest_version() : Stamp()))) {}
+        log_(must(worker_->open_log(deadline(), replaces ? newest_version() : Stamp()))) {
+    // There was none to name, and then a machine came back with a commit that was never saved.
+    if (replaces && log_->stamp().known())
+      throw Failure(Exit::no_view, "the worker has just been found to have a log: try again");
+  }
 
   void append_input() {
     if (options_.record) return append(*options_.record);
