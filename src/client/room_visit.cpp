@@ -33,7 +33,9 @@ Result<> RoomVisit::try_map_room() {
       room && room->size() >= LogRoom::kHeaderBytes ? LogRoom::at(room->data()) : std::nullopt;
   if (!parts) {
     call();
-    return fail(Errc::empty, "the agent has made no room for logs: it may be stopped, or too old");
+    return fail(Errc::empty,
+                "the agent has made no room for logs: it may be stopped, waiting for "
+                "witnesses, or too old");
   }
   parts_ = *parts;
   room_ = std::make_shared<os::Mapping>(std::move(*room));
