@@ -1,6 +1,5 @@
 #include "agent/file_watcher.hpp"
 
-#include "agent/memory_use.hpp"
 #include "os/clock.hpp"
 #include "os/threads.hpp"
 
@@ -8,7 +7,6 @@ namespace hearsay::agent {
 namespace {
 
 constexpr std::chrono::milliseconds kLookEvery(200);
-constexpr unsigned kLooksForMemory = 5;  // A run folder can have thousands of files.
 
 }  // namespace
 
@@ -20,7 +18,8 @@ FileWatcher::FileWatcher(WatchedFile fleet_file, WatchedFile key_file, os::LockF
       run_(std::move(run)),
       loop_(std::move(loop)),
       events_(events),
-      resident_bytes_(memory_in_use(run_.path)),
+      memory_meter_(run_.path),
+      resident_bytes_(memory_meter_.sample()),
       wanted_key_file_(key_file_.path()),
       thread_(os::start_thread("hearsay-watcher", [this] { serve(); })) {}
 
@@ -57,8 +56,7 @@ void FileWatcher::serve() {
 }
 
 void FileWatcher::look() {
-  if (++looks_ % kLooksForMemory == 0)
-    resident_bytes_.store(memory_in_use(run_.path), std::memory_order_relaxed);
+  resident_bytes_.store(memory_meter_.sample(), std::memory_order_relaxed);
   if (const auto sample = cpu_meter_.sample(os::now()))
     loop_->post([this, use = *sample] { events_.on_cpu_sample(use); });
   if (run_lock_.is_unlinked()) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "agent/cpu_meter.hpp"
+#include "agent/memory_use.hpp"
 #include "agent/tasks.hpp"
 #include "fleet/keys.hpp"
 #include "fleet/loaded_fleet.hpp"
@@ -78,8 +79,8 @@ class FileWatcher {
   const os::RunFolder run_;
   const std::shared_ptr<LoopQueue> loop_;
   FileEvents& events_;
+  MemoryMeter memory_meter_;
   std::atomic<std::uint64_t> resident_bytes_;
-  unsigned looks_ = 0;
   CpuMeter cpu_meter_;
 
   std::mutex mutex_;

@@ -2,7 +2,7 @@
 add_executable(runtime_parts_test amendments_test.cpp shared_files_test.cpp
   os_test.cpp tls_test.cpp connections_test.cpp spill_files_test.cpp
   call_lock_test.cpp conversation_test.cpp copy_file_test.cpp cpu_test.cpp log_files_test.cpp
-  unconfirmed_test.cpp)
+  memory_use_test.cpp unconfirmed_test.cpp)
 target_link_libraries(runtime_parts_test PRIVATE
   hearsay_agent hearsay_test_support GTest::gmock GTest::gtest_main)
 set_target_properties(runtime_parts_test PROPERTIES UNITY_BUILD OFF)

@@ -44,6 +44,7 @@ void SignsOfLife::add_to_gist(WorkerId worker, const Life& life, const Life& sig
 // The count of a queue that is in use is out of date at once, and a backlog has its health reports.
 bool SignsOfLife::has_settled_anew(Queue& queue, const Resident& resident,
                                    std::uint32_t unread) const {
+  if (unread == 0 && queue.unread == 0 && queue.told == 0) return false;
   std::uint64_t letters = 0;
   for (const Port* port : resident.queues()) letters += port->inbox.state().letters;
   if (queue.letters != letters || queue.unread != unread)

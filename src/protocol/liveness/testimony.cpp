@@ -115,7 +115,8 @@ void Testimony::note_saved(Stamp version) {
 }
 
 void Testimony::note_event(Stamp newest) {
-  if (!sightings_.empty() && newest <= sightings_.back().stamp) return;
+  if (!sightings_.empty() && newest <= last_sighted_) return;
+  last_sighted_ = newest;
   if (sightings_.size() == kMostEventsSighted) thin_sightings();
   sightings_.push_back({newest, reviewed_at_});
 }

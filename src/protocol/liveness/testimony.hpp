@@ -105,6 +105,7 @@ class Testimony {
   Time last_departure_at_ = kLongAgo;
   Time queried_at_ = kLongAgo;                   // When a query last taught its newest event.
   std::vector<Sighting> sightings_;              // Oldest first, and further apart with age.
+  Stamp last_sighted_;                           // The last of those, which is then seldom read.
   std::vector<std::pair<Sent, Time>> given_up_;  // Those that left last, and when.
   std::optional<Stamp> saved_;
   Flight news_ = Flight::none;

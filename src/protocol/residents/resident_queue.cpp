@@ -29,7 +29,7 @@ std::uint64_t Resident::unread_from(WorkerId sender) const {
 }
 
 Time Resident::oldest_age() const {
-  if (!has_queue()) return 0;
+  if (!has_queue() || resting_in != nullptr) return 0;
   Time age = 0;
   for (Port* each : queues()) age = std::max(age, each->inbox.oldest_age());
   return age;
