@@ -48,7 +48,7 @@ The skipping was checked against a full look at every question, in a build made 
 
 A worker's start or end looks at each id, and a start anywhere touches each worker's row. Contacts take memory for each pair that talks. [The earlier list](shares-for-services.md#what-is-not-bounded) has the rest.
 
-An idle worker still shows life ten times a second, and each sign is taken, reported and compared for the roll. Going further needs workers that sleep without a timer, and an event for their deaths.
+An idle worker still shows life ten times a second, and each sign is taken, reported and compared for the roll. [That is measured](idle-workers.md#what-1000-still-cost). Going further needs workers that sleep without a timer, and an event for their deaths.
 
 ## One agent among 8,000 scripted ids
 

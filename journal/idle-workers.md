@@ -48,6 +48,31 @@ That one loop came in with a merge, and no test noticed, since it only reads. An
 
 The price is that a crash among over 64 resting workers shows up to 0.2 s late. An event for deaths, such as inotify's `IN_CLOSE_WRITE` on the mailbox, would end that, and was not tried. A quarter of the simulator's seeds treat every machine as crowded. No check looks at the rota's invariant directly.
 
+## What 1,000 still cost
+
+No turn visits them. What is left is the agent's ticks, which cost the same at any load, so the ratio falls as the load rises.
+These are `perf` samples of the agent with the idle workers, less those of its twin with none, in ms a second. Each made 1,000 requests a second, for about 95 ms. There is one run of each build, untrained, on a host with a load of 90 to 120 on 32 cores.
+
+| Work | Before | After | Change |
+|---|---|---|---|
+| The glance at each mailbox, 40 times a second | 15.7 | 14.6 | |
+| Reports of life, ten a second for each | 13.4 | 8.9 | `Testimony` has its last sighting's stamp at hand, which took 4.0 |
+| Writing the roll | 9.1 | 5.3 | An empty queue that was told as empty is not looked at, which took 1.8 |
+| The watcher's count of memory | 7.1 | 0.9 | `MemoryMeter` looks at no more than about 320 files a second |
+| The status board | 2.5 | Under 0.6 | A resting worker has no oldest letter |
+| The `fcntl` of each one's visit, once a second | 5.3 | 4.7 | |
+| The report on sets | 3.2 | 3.7 | |
+| Lists of rows | 3.5 | 2.2 | |
+| The agent's thread in all | 81 | 49 | That leaves out the watcher. The changes explain 8, and the host the rest |
+
+With no requests, `strace` counted 45,958 system calls in 14 s before and 23,552 after, against 7,550 with no idle workers. Of those, `lstat` fell from 26,371 to 4,240, and `fcntl` stayed at 13,760.
+The price is that `hearsay_resident_bytes` can be 6 s old beside 1,000 workers. Up to about 190 it is a second old, as before. The other three changes alter no behaviour: eight seeds gave the same traces. No test notices if they are undone.
+
+**The aim of 1.5 is not shown.** That host could not tell the builds apart: nine readings of the ratio were 1.4 to 2.0 before, and 1.4 to 2.2 after.
+
+- **The glance is a miss in the page tables.** 89% of its samples are at the first touch of a mailbox, about 300 ns each. Only a shared table of signs would end that, which changes the format of shared memory. To glance less often would misdate rows, since each tick vouches that it has taken in all that workers did.
+- **Visits every 8 s in place of each second** gave 1.5 to 2.1 in six readings, which shows nothing. A kept queue's end and the passing of bases also wait for that visit, so it was not taken.
+
 ## 128 workers among 8,320 ids, before the shares
 
 `hearsay-lone-agent --machines 65 --workers-each 128 --agent-mib 3000`, at 3cb2bf44. **The 650 ms did not reproduce with no messages.**

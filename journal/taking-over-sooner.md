@@ -28,6 +28,7 @@ One second of that is the old machine's silence, which no agent can shorten.
 
 **On 499 real machines the slowest of 50 still took 4.3 s, so the target of 3 is missed.** Counters that were read each second show one such gap. That machine left gracefully, so no take-over was involved.
 Its host had hardly any idle time, it was already taking a third of its messages, and the benchmark runs the new agent on the same two cores. Most others had one or two readings with no message, and five had three.
+No timer shows in its counters. The new agent had the record in its second reading, and heard the fleet in its third. It then took two more to get a message, while the host had 0 to 90 ms a second idle, lost 310 to 430, and kept the agents waiting for a core for 1.2 to 1.5 s a second. That host was the busiest of the 499.
 The benchmark now also gives the median and the 90th percentile, which that run lacked.
 
 An agent that keeps losing touch now never takes over, and says that it cannot tell yet.

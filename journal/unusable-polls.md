@@ -54,3 +54,15 @@ Near the end of the round, on `f9567de7`, two runs each, in turn, on a host that
 |---|---|---|---|
 | `0127566e` | 99.38%, 99.15% | 99.942%, 99.946% | 9, 10 |
 | `f9567de7` | 100%, 100% | 99.951%, 99.947% | 0, 0 |
+
+## On 499 real machines
+
+One run of d27613da under the whole churn, for 40 s.
+
+| Question | Usable | Unusable as `own_agent` | As `awaited` | Usable but for `own_agent` |
+|---|---|---|---|---|
+| `silent` | 98.6% | 55 | 0 | 100% |
+| `freshest` | 98.2% | 1,848 | 517 | 99.6% |
+
+**Every `own_agent` fell in 550 ms of the asker's one hand-over**, and 99% allows 400 in so short a run. The likely cause, a wait of 500 ms for a machine that had just died, [has since been ended](standby.md#measurements).
+A new agent still waits until every machine to which a route leads has been heard promptly, for up to 1.5 s, so one starved machine can do the same. That wait keeps it from listing workers that it has only failed to hear, and was left.

@@ -17,9 +17,17 @@ On two cores, beside eight busy loops in a group that had the rest of 2,048 shar
 | 512 | -20 | 0.40 |
 | 1,024 | -20 | 0.70 |
 
-## What stands in the way
+Version 2 was not measured. By the kernel's `sched-design-CFS.rst` and `cgroup-v2.rst`, both versions share the CPU between groups by the group's own number: `cpu.shares` in the first, and `cpu.weight` in the second. Kubernetes derives either from the request.
 
-A request of a whole core is all that the agent's one thread can use. But a rollout runs two agent pods on a node, and two such requests never fit a node of two cores, so `helm upgrade` would hang.
+## Why no default mends it
 
-The agent cannot raise its own weight: a container's control group is mounted read-only, and it is the pod's that competes. A real-time policy would escape the weights, but also any quota that an operator has set.
-The next thing to try is to start each pod with a small request, and to resize it in place once it serves.
+| Default | Why not |
+|---|---|
+| Request a whole core, which is all that the agent's thread can use | A rollout runs two agent pods on a node. Two such requests never fit a node of two cores, so `helm upgrade` would hang |
+| The same, and stop the old pod first | Each upgrade then loses the standby, and a pod that cannot start leaves its node with no agent |
+| Choose by the node's size | A DaemonSet has one request for all its nodes, and those may come later |
+| The agent writes its own weight | A container's control group is mounted read-only, and it is the pod's that competes |
+| A real-time policy | It escapes any quota that an operator has set. `cgroup-v2.rst` also warns that with `CONFIG_RT_GROUP_SCHED` the CPU controller needs all such processes in the root group |
+| A priority class | It orders scheduling and eviction, and changes no weight |
+
+The next thing to try is to start each pod with a small request, and to resize it in place once it serves. That needs a real kubelet to test, which no test here has.
