@@ -23,7 +23,17 @@ No message was repeated, reordered or lost in silence, and no fetch was wrong. T
 | `saved_state_is_resumed` | 1 of 4,000 | One of those six gave no sure answer |
 | `memory_bound` | 967 of 390,945 | Recorders on many machines reached 33.3 MiB, against 32 |
 
-Whether the library passed its bound is not settled. The rule counts the whole process, and by an independent tester's reading (a model) the recorder's own tables take 1.3 to 1.9 MB among 4,000 ids. The excess was 1.4 MB. A client with no tables would tell.
+**The excess was the recorder's own.** The rule counted the whole process, and a recorder now and then calls `freshest_all`, whose answer takes 3.4 MiB among 4,000 workers. Its list of members takes 0.6 more.
+Recorders ran on one host among 4,000 scripted ids, with large messages and a stopping agent. The most that each kind of mapping had resident, in any of three runs, was:
+
+| View | Mailbox | Heap | Code | Desks, names and journal | Together | Less the two answers |
+|---|---|---|---|---|---|---|
+| 12.0 MiB | 8.2 | 7.2 | 5.7 | 1.9 | 35.0 | 31.0 |
+
+No single run there passed 29.8 MiB, since none filled both its view and its mailbox. The last column still has the recorder's code, journal and other tables.
+
+The rule now allows for those two answers alone. An allowance for memory that is held only now and then would hide as much of the library's, so a recorder holds both from its start, and gives one's pages back just before it asks again.
+A leak that was planted in recorders of 18.2 MiB passed at 17,000 KiB and failed at 19,000, where the first report was of one page too many.
 
 **This load is heavier than the job.** Two ticks a second from each of 4,000 workers left 12% of the messages exact, where 66 machines had 99%. Over the whole run, faults included, 26 million sends were refused.
 So the next run should tell the ticks from the faults, with one run that has none of each, and keep digests of about 300 KiB.

@@ -2,10 +2,15 @@
 
 #include <CLI/CLI.hpp>
 #include <cstdint>
+#include <hearsay/answers.hpp>
 #include <string>
 #include <vector>
 
 namespace hearsay::chaos {
+
+// A recorder holds an answer of `members` and one of `freshest_all` for its whole life, with so
+// much for each worker. They are its own. All else in its process counts as the library's.
+inline constexpr std::size_t kAnswerBytesForEach = sizeof(Member) + sizeof(Freshest);
 
 // X(type, field, default, flag, help). Supervisors take these options and pass them on.
 #define HEARSAY_LOAD_OPTIONS(X)                                                                    \

@@ -143,7 +143,8 @@ void RecordedWorker::ask_freshest(WorkerId subject) {
   const Micros asked = wall_now();
   Freshest answer;
   if (random_() % (kAskAllOneIn * (1 + ids_.size() / 1000)) == 0) {
-    const std::vector<Freshest> all = worker_->freshest_all(options);
+    give_back_all_freshest();
+    const std::vector<Freshest>& all = all_freshest_ = worker_->freshest_all(options);
     const auto found = std::ranges::lower_bound(all, subject, {}, &Freshest::subject);
     if (found == all.end() || found->subject != subject) return;  // It has just been retired.
     answer = *found;

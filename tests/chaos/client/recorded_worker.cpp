@@ -1,8 +1,11 @@
 #include "client/recorded_worker.hpp"
 
 #include <fmt/core.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <memory>
 #include <thread>
 
 #include "spawn/process.hpp"
@@ -74,6 +77,20 @@ void RecordedWorker::refresh_members() {
   if (auto members = worker_->members(); !members.empty()) members_ = std::move(members);
   ids_.clear();
   for (const Member& member : members_) ids_.push_back(member.id);
+  if (all_freshest_.size() >= members_.size()) return;
+  give_back_all_freshest();
+  all_freshest_.resize(members_.size());
+}
+
+// The allocator would keep the pages, and might put the next answer elsewhere.
+void RecordedWorker::give_back_all_freshest() {
+  const auto page = static_cast<std::size_t>(getpagesize());
+  std::vector<Freshest> old = std::exchange(all_freshest_, {});
+  void* first = old.data();
+  std::size_t bytes = old.size() * sizeof(Freshest);
+  old.clear();
+  if (std::align(page, page, first, bytes) != nullptr)
+    madvise(first, bytes / page * page, MADV_DONTNEED);
 }
 
 WorkerId RecordedWorker::any_member() { return ids_[random_() % ids_.size()]; }

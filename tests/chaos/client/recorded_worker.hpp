@@ -125,6 +125,7 @@ class RecordedWorker {
   void note_own_event(bool must_be_new);
   Claimed ask_row(Queries& asker, WorkerId holder, WorkerId subject, Query kind);
   void ask_freshest(WorkerId subject);
+  void give_back_all_freshest();
   void note_rankings(const Freshest& answer, Micros time);
   void note_best(const Freshest& answer, Micros asked, Micros answered, Micros age);
   void ask_known_by(WorkerId subject);
@@ -153,7 +154,9 @@ class RecordedWorker {
   Confirm confirm_;
   bool every_call_is_an_event_;
   std::mt19937_64 random_;
+  // `kAnswerBytesForEach` is for these two, so both are always resident.
   std::vector<Member> members_;
+  std::vector<Freshest> all_freshest_;
   std::vector<WorkerId> ids_;  // Theirs, packed, since each send reads a run of them.
   std::unordered_map<std::uint16_t, std::uint64_t> sent_to_;  // By column.
   std::uint64_t send_count_ = 0;

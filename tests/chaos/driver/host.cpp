@@ -170,7 +170,9 @@ void Host::follow_fleet() {
   run_folder_ = fleet.run_dir_of(*machine);
   id_ = machine->id;
   retired_ = machine->retired;
-  worker_bytes_ = fleet.settings.worker_memory + options_.program_bytes;
+  worker_bytes_ =
+      fleet.settings.worker_memory + options_.program_bytes +
+      std::ranges::count(fleet.workers, false, &WorkerEntry::retired) * kAnswerBytesForEach;
   if (!agent_) {
     std::vector<std::string> command{
         sibling_program("hearsay"), "agent", "--fleet", options_.fleet, "--machine", machine->name};
