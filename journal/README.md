@@ -48,6 +48,7 @@ Where a later page has superseded all or part of one, the second column names it
 | [Dropping messages: expiry and purge](dropping-messages.md) | |
 | [Folding contacts, and higher limits](folding-contacts.md) | |
 | [A hot receiver borrows contacts](lending-contacts.md) | |
+| [Room to fall behind](room-to-fall-behind.md) | |
 | [A saturated agent: its cost, and its bases](a-saturated-agent.md) | |
 | [A mailbox's memory](mailbox-memory.md) | |
 | [Large payloads, and the cost of TLS](large-payloads.md) | |

@@ -192,12 +192,13 @@ TEST_F(HotReceiver, BorrowsPlacesWhileItDoesNotReadAndGivesThemBack) {
   EXPECT_LE(std::max(places_of(0), places_of(3)), kPool);
 }
 
-TEST(Contacts, OneOfSixteenWorkersAmong8000CanBorrowNearlyAllInTheDefaultBounds) {
+TEST(Contacts, OneOfSixteenWorkersAmong8000CanBorrowAllInTheDefaultBounds) {
   Fleet fleet = make_fleet(500, 8000);
   fleet.settings = {};
   const MemoryPlan plan = plan_memory(fleet, 0, nullptr).value();
   EXPECT_TRUE(plan.folds_contacts);
-  EXPECT_GT(plan.contacts + plan.contacts_to_lend, 7000U);
+  // Half a pool is folded at a time, and drains only once the reader runs.
+  EXPECT_GT(plan.contacts + plan.contacts_to_lend, 8000 + plan.contacts / 2);
 }
 
 TEST(Contacts, BeyondASmallerPlanAreGivenBack) {

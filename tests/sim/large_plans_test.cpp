@@ -32,6 +32,21 @@ TEST(LargePlans, NoAgentStartsWithLessThanARealOneTook) {
   }
 }
 
+// On real machines such agents missed bases and dropped segments, which put them further behind.
+TEST(LargePlans, AMachineAmong8000CanFallBehindInTheDefaultBounds) {
+  for (const std::size_t machines : {500, 1000}) {
+    Fleet fleet = make_fleet(machines, 8000);
+    fleet.settings = {};
+    const MemoryPlan plan = plan_memory(fleet, 0, nullptr).value();
+    const std::size_t base_bytes = Reference::bytes_for(blocks_for(8000));
+    EXPECT_GE(plan.spare_base_bytes / base_bytes, 3 * Bases::kKept / 2) << machines;
+    EXPECT_GE(plan.arrival_bytes, memory_costs::kAmpleBacklogBytes / 2) << machines;
+    // Each worker has two rows and two samples, which may share no highs.
+    const std::size_t highs = 4 * 8000 / machines * blocks_for(8000) * HighsPool::kBytesForEach;
+    EXPECT_GE(plan.reference_bytes, plan.spare_base_bytes + Bases::kKept * base_bytes + highs);
+  }
+}
+
 // Each worker comes to have three rows that share no highs with any other: its sample, the row that
 // it ended with, and the one for its successor.
 TEST(LargePlans, SamplesGiveWayWhenRowsShareNoHighs) {

@@ -55,6 +55,8 @@ inline constexpr std::size_t kWorkerBlockBytes = 12;
 // As many channels again may wait for their receivers, and have only their heap.
 inline constexpr std::size_t kLeastContactPool = 3072;
 inline constexpr std::size_t kWaitingChannelBytes = 136;
+// Segments that wait for the agent. With less, the start of a load overflows it.
+inline constexpr std::size_t kAmpleBacklogBytes = 4 * kMiB;
 // A side track is sure of this many. It takes more only while it needs them.
 inline constexpr std::size_t kSideContactPool = 384;
 // A block, with its ticket, its place in the ring and its link.
@@ -206,6 +208,8 @@ class Costs {
   // Each mailbox has a pool of this many contacts, where that takes less than one for every worker.
   void pool_contacts(std::size_t count) { pool_ = std::min(count, kContactSlots); }
   void lend_contacts(std::size_t count) { to_lend_ = count; }
+  // Gives up so much of `idle_references`.
+  void spend_references(std::size_t bytes) { spent_references_ += bytes; }
   // The arena gets so much more than any geometry says. Workers map no more for it.
   void add_to_arena(std::size_t bytes) { added_to_arena_ = bytes; }
   bool drop_desk() { return state_.drop_desk(); }
@@ -280,11 +284,22 @@ class Costs {
                               (margin * (2 * residents_ + 9) * with_margin +
                                4 * std::min(machines_, kMostMachinesWithOwnHighs)) *
                                   sizeof(Highs);
-    return (16 + Comforts().bases) * Reference::bytes_for(blocks) +
-           2 * links_ * (Reference::bytes_for(kept) + kept * sizeof(Highs)) +
-           std::max(needed, room_under(ample, further_tables(columns)));
+    return room_under((16 + Comforts().bases) * Reference::bytes_for(blocks) +
+                          2 * links_ * (Reference::bytes_for(kept) + kept * sizeof(Highs)) +
+                          std::max(needed, room_under(ample, further_tables(columns))),
+                      spent_references_);
   }
-  // How much less than that an agent needs with these comforts.
+  // What no row can take of that, where streams keep none. There is still room for the highs of
+  // each resident's rows and of as many samples, even if no two are alike.
+  [[nodiscard]] std::size_t idle_references(std::size_t columns) const {
+    const std::size_t blocks = blocks_for(columns);
+    if (machines_ * blocks <= Bases::kMostStreamBlocks) return 0;
+    const std::size_t rows = 2 * kRowsOfAResident * residents_ + kRowsOfAnAgent;
+    return room_under(least_references(columns),
+                      (16 + Comforts().bases + 2 * links_) * Reference::bytes_for(blocks) +
+                          rows * blocks * HighsPool::kBytesForEach);
+  }
+  // How much less than `least_references` an agent needs with these comforts.
   [[nodiscard]] static std::size_t references_saved(const Comforts& comforts, std::size_t columns) {
     const std::size_t blocks = blocks_for(columns);
     return (Comforts().bases - comforts.bases) * Reference::bytes_for(blocks);
@@ -410,6 +425,7 @@ class Costs {
   std::size_t contacts_ = 0;
   std::size_t pool_ = kLeastContactPool;
   std::size_t to_lend_ = 0;
+  std::size_t spent_references_ = 0;
   std::size_t untouched_;
   std::size_t machines_;
   std::size_t links_;

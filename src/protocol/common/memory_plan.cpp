@@ -173,6 +173,39 @@ std::size_t allocate_ahead(MemoryPlan& plan, const Costs& costs, const Geometry&
   return costs.file_bytes_for(ahead - least);
 }
 
+// A machine that is behind turns messages away once it lacks a contact, their base or room in its
+// backlog, and their second copies put it further behind. So those three share the room for the
+// rows that a large fleet's streams do not keep. A worker maps less of the view for the contacts,
+// so neither total in `costs` changes.
+void lend_idle_references(MemoryPlan& plan, Costs& costs, const Geometry& used,
+                          std::size_t columns) {
+  constexpr std::size_t kEach = kContactBytes + kResidentContactBytes;
+  const std::size_t groups =
+      room_under(costs.mapped_view(used, columns), View::kUnlimitedBytes + used.matrix_bytes);
+  // A reader that waits may need a place for every id, while a poolful still drains.
+  const std::size_t more =
+      std::min({room_under(std::min(costs.peers(columns), kContactSlots), plan.contacts_to_lend),
+                room_under(groups, kLeastGroupsLimit) / 4 / kContactBytes,
+                costs.idle_references(columns) / 3 / kEach});
+  if (more == 0) return;
+  costs.spend_references(more * kEach);
+  costs.limit_groups(groups - more * kContactBytes);
+  costs.lend_contacts(plan.contacts_to_lend += more);
+}
+
+// The other two, as far as they lack it.
+void share_out_idle_references(MemoryPlan& plan, const Costs& costs, std::size_t columns) {
+  const std::size_t idle = costs.idle_references(columns);
+  const std::size_t all_spare =
+      Bases::kSpareTimes * plan.comforts.bases * Reference::bytes_for(blocks_for(columns));
+  const std::size_t for_bases = std::min(idle / 2, room_under(all_spare, plan.spare_base_bytes));
+  const std::size_t for_backlog =
+      std::min(idle - for_bases, room_under(kAmpleBacklogBytes, plan.arrival_bytes));
+  plan.spare_base_bytes += for_bases;
+  plan.arrival_bytes += for_backlog;
+  plan.reference_bytes -= for_backlog;
+}
+
 void share_out_heap(MemoryPlan& plan, const Settings& settings, const Costs& costs,
                     const Geometry& used, std::size_t columns) {
   const std::size_t taken = costs.agent(used, columns) + allocate_ahead(plan, costs, used, columns);
@@ -193,6 +226,7 @@ void share_out_heap(MemoryPlan& plan, const Settings& settings, const Costs& cos
   plan.reassembly_bytes = costs.least_buffer(columns) + extra / 24;
   plan.arrival_bytes = extra / 16;
   plan.link_bytes = costs.least_buffer(columns) + extra / 16;
+  if (taken <= settings.agent_memory) share_out_idle_references(plan, costs, columns);
 }
 
 std::size_t whole_mib(std::size_t bytes) { return (bytes + kMiB - 1) / kMiB * kMiB; }
@@ -441,6 +475,8 @@ Result<MemoryPlan> plan_memory(const Census& census, const Geometry* fixed,
   const auto share = static_cast<std::uint32_t>(kMostReservedBytes / kSharedBlockBytes /
                                                 std::max<std::size_t>(workers, 1) / 64 * 64);
   plan.reserved_send_blocks = std::min({reserved, used.send_blocks, std::max(share, least_blocks)});
+  if (plan.folds_contacts && costs.fits(used, columns))
+    lend_idle_references(plan, costs, used, columns);
   plan.groups_limit = mapping_limit(plan, settings, costs, used, columns);
   share_out_heap(plan, settings, costs, used, columns);
   return plan;

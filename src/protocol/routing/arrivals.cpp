@@ -1,10 +1,11 @@
 #include "protocol/routing/arrivals.hpp"
 
+#include "protocol/common/memory_costs.hpp"
+
 namespace hearsay {
 namespace {
 
 constexpr std::size_t kMostBatchBytes = 256 << 10;
-constexpr std::size_t kAmpleBacklogBytes = 4 << 20;
 constexpr std::size_t kLeastBulkCredit = 16 << 10;
 // Below level 8 there is no credit. Segments that wait longer for this agent have then met a queue,
 // as they might on any link.
@@ -24,7 +25,8 @@ struct Batched {
 }  // namespace
 
 std::size_t Arrivals::borrowed_bytes(const MemoryPlan& plan) {
-  const std::size_t lacking = kAmpleBacklogBytes - std::min(kAmpleBacklogBytes, plan.arrival_bytes);
+  const std::size_t lacking =
+      memory_costs::room_under(memory_costs::kAmpleBacklogBytes, plan.arrival_bytes);
   return std::min(plan.link_bytes / 4, lacking / 2);
 }
 
