@@ -25,6 +25,12 @@ SHARDS = 12
 FED = "ab"  # The sources that write all the time.
 
 
+def pause(process):
+    """On a busy host its threads run on for a while after the signal."""
+    process.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+
+
 @pytest.fixture(scope="module")
 def program(tmp_path_factory):
     if os.environ.get("SANITIZERS"):
@@ -46,6 +52,7 @@ class Rig:
     def __init__(self, shell, program):
         self.shell, self.program = shell, program
         self.workers, self.homes, self.batches, self.sent = {}, {}, {}, []
+        self.last_posts = {}
 
     def start(self, aggregators=3, grace="3s"):
         self.grace = grace
@@ -144,7 +151,11 @@ class Rig:
     def write(self, source="source", first_key=0, count=1000):
         number = self.batches.get(source, 0) + 1
         body = b"".join(b"api.host%d:2|c\n" % (first_key + key) for key in range(count))
-        assert self.insist(f"/write?source={source}&batch={number}", body) == (200, "")
+        # As if its answer had been lost. Few faults strike just between a save and the answer.
+        if source in self.last_posts and source not in FED:
+            assert self.insist(*self.last_posts[source]) == (200, "")
+        self.last_posts[source] = f"/write?source={source}&batch={number}", body
+        assert self.insist(*self.last_posts[source]) == (200, "")
         self.batches[source] = number
         self.sent.append(count)
 
@@ -164,6 +175,7 @@ class Rig:
             while not stop.wait(0.05):
                 self.write(source)
 
+        self.write()
         for source in FED:
             self.write(source)
         with ThreadPoolExecutor() as pool:
@@ -175,8 +187,9 @@ class Rig:
                 stop.set()
         for one in self.feeds:
             one.result()
+        self.write()
 
     def assert_exact(self):
         sent = sum(self.sent)
         answer = self.query()
-        assert (answer["Count"], answer["Sum"]) == (sent, 2 * sent)
+        assert (answer["Count"], answer["Sum"]) == (sent, 2 * sent), (answer, sent)

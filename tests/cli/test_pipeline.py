@@ -4,7 +4,7 @@ import shutil
 import signal
 
 from conftest import eventually
-from pipeline_rig import GATEWAYS, SHARDS
+from pipeline_rig import GATEWAYS, SHARDS, pause
 
 pytest_plugins = ["pipeline_rig"]
 
@@ -56,7 +56,7 @@ def test_a_machine_that_was_only_paused_comes_back(rig, shell):
         name = busiest(rig)
         paused = shell.agents[rig.homes[name]], rig.workers[name]
         for process in paused:
-            process.send_signal(signal.SIGSTOP)
+            pause(process)
         rig.await_writes()
         for process in paused:
             process.send_signal(signal.SIGCONT)
@@ -76,7 +76,7 @@ def test_shards_that_were_taken_over_unawares_answer_no_query(rig, shell):
     rig.write()
     others = list(shell.agents.values())
     for agent in others:
-        agent.send_signal(signal.SIGSTOP)
+        pause(agent)
     rig.machine("n0")
     eventually(lambda: "is running" in shell.run("status -m n0", None))
     assert rig.ask("gateway-2", "/query")[0] == 503

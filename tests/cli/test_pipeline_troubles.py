@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from conftest import PATIENCE, eventually
-from pipeline_rig import GATEWAYS, SHARDS
+from pipeline_rig import GATEWAYS, SHARDS, pause
 
 pytest_plugins = ["pipeline_rig"]
 
@@ -24,7 +24,7 @@ def settle(rig, aggregators, **options):
 @pytest.mark.parametrize("end", ["deploy", "crash", "crash of all", "reboot"])
 def test_batches_that_wait_unread_count_once(rig, shell, end):
     (name,) = settle(rig, 1)
-    rig.workers[name].send_signal(signal.SIGSTOP)
+    pause(rig.workers[name])
     with ThreadPoolExecutor(8) as pool:
         writes = [pool.submit(rig.write, f"source-{number}") for number in range(8)]
         eventually(lambda: shell.json("why shard-0 -m n0", None).get("unread", 0) >= len(writes))
@@ -45,6 +45,7 @@ def test_batches_that_wait_unread_count_once(rig, shell, end):
         rig.worker(name)
     for one in writes:
         one.result()
+    rig.write()
     rig.assert_exact()
 
 
@@ -119,7 +120,7 @@ def test_a_scale_in_that_is_cut_short_and_tried_again(rig, shell, how):
     agent = shell.agents[rig.homes[leaver]]
     with rig.feeding():
         # It cannot retire while its agent is paused.
-        agent.send_signal(signal.SIGSTOP)
+        pause(agent)
         rig.workers[leaver].send_signal(signal.SIGUSR1)
         rig.workers[leaver].wait_for("has stopped: context canceled")
         rig.workers[leaver].send_signal(how)
@@ -136,7 +137,7 @@ def test_two_scale_in_before_either_hears_of_the_other(rig, shell):
     first, second, _ = settle(rig, 3)
     agent = shell.agents[rig.homes[second]]
     with rig.feeding():
-        agent.send_signal(signal.SIGSTOP)
+        pause(agent)
         rig.workers[second].send_signal(signal.SIGUSR1)
         rig.stop(first, signal.SIGUSR1)
         agent.send_signal(signal.SIGCONT)
@@ -172,7 +173,7 @@ def test_a_deploy_with_a_paused_agent_while_the_other_crashes(rig, shell):
     name, other = settle(rig, 2)
     agent = shell.agents[rig.homes[name]]
     with rig.feeding():
-        agent.send_signal(signal.SIGSTOP)
+        pause(agent)
         rig.stop(other, signal.SIGKILL)
         rig.stop(name)
         agent.send_signal(signal.SIGCONT)
