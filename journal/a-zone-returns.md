@@ -96,6 +96,8 @@ One run each of d27613da on the 499 machines, with `--whole-job --warmup 6`. Nei
 | `--rate 3000 --seconds 26 --failing 0-495/5,1-496/5,2-497/5 --outage power:12:21` | **It breaks.** The p99 was 10 to 14 s from the return to the end, 11 s later. 130,000 sends were refused, and 97,000 had not been delivered. But that run's p99 was already 5 to 8 s before the loss |
 | `--seconds 14 --failing 0-498/3 --outage restart:12:13`: a zone's agents stop and start together, with no standby | 1,015, 1,227 and 723 ms, and 11,000 refusals in the run. Its hosts were worse, and an earlier second had 1,106 |
 
+A whole zone's upgrade through standbys was not run on real machines.
+
 In the simulator, 60% of 50 machines were off for 7 s at 1.5 times the load, and came back at once: `fleet_waits machines=50 workers=4 zones=3 rate=1500 weight=16 slowness=190 faulty=60 halved=8 calm:3 off:7 on:14`. One run each. No healthy send was refused or failed.
 
 | Healthy pairs' p99, ms | Calm | The loss | Each second from the return |

@@ -81,10 +81,29 @@ With real programs, sixty messages were each held up by a signal or a proxy. The
 | `arrivals` | 5.1 | **2.2**, and 1.8 as wire | 20.1 | 20.9 |
 | `reader` | 5.2 | 4.7 | 20.2 | 20.1 |
 
-The two misses are the idle agent's, as above. The tests in the suite plant 150 to 200 ms, so that no busy host can fail them. `room`, `window`, `repair` and the slots have not been planted between real programs.
+The two misses are the idle agent's, as above. The tests in the suite plant 150 to 200 ms, so that no busy host can fail them.
+
+[A script](measured/plant-stages.py) plants the other stages between real agents. *True* is a median by the workers' own clock, and *found* is what `hearsay slow` gives for the typical message. These are three runs each of 31f782a5, in ms, on a host with a load of 65 to 130 on 32 cores.
+
+| Stage | Planted by | True | Found | Within a tenth |
+|---|---|---|---|---|
+| `room` | A full queue, read 5 ms later | 6.0, 6.0, 6.0 until queued | 5.5, 5.5, 5.5 | Yes |
+| | 40 ms later | 41.2, 41.2, 41.3 | 40.6, 40.4, 40.6 | Yes |
+| `window` | A message of 3 MiB, whose acknowledgements are held for 5 ms more | 5.4, 3.6, 5.2 more | 5.1, **4.0**, 4.8 more | Two of three |
+| | 40 ms more | 41.7, 39.0, 39.5 | 41.9, 39.6, 39.6 | Yes |
+| `repair` | A connection that is cut 5 ms after it swallowed the message | 55.2, 52.5, 69.3 | 51.8, 51.4, 68.0 | Yes, but no real repair is as short as 5 |
+| | 40 ms after | 96.7, 98.1, 97.6 | 90.4, 94.9, 94.5 | Yes |
+| `slot` | Slots of 12 ms in a square | 6, by reckoning | 6.3, 6.1, **5.0** | Two of three |
+| `relay_input` and `relay_slot` | The same, over two hops | 12, likewise | 11.7, 11.5, 11.5 | Yes |
+| | Slots of 5 ms | 5, likewise | 5.2, 5.4, 5.3 | Yes |
+| `queue` | A reader that makes other calls for 5 ms | 5.1 | **3.5, 3.0, 2.9** | **No** |
+| | For 40 ms | 40.2, 40.1, 40.1 | 36.8, 37.5, 36.6 | Yes |
+
+**So at 5 ms `queue` is missed too.** About 0.8 ms of that wait was in other stages, and the sum was 1 ms short, which is the grain of a worker's signs of life.
+In slots the sum errs long by 0.5 to 1.8 ms, which is 6 to 14%. That was not traced. No clock but the trace's sees a slot, so those rows rest on the reckoning.
 
 On 65 real machines the first table accounted for 96 to 97% of the typical wait, **but for 41% of the slowest 1%**. The likely cause is that it counts the workers that the benchmark pauses and kills, which get few samples, and whose samples end with them.
-It now leaves out their machines, on both sides. Since then, one run of 20 machines on an overloaded host accounted for 89%, 97% and 84% of the three columns. No real machine has run that, so **90% of the slowest 1% is not shown yet**, and nor is the table at full size.
+It now leaves out their machines, on both sides. Since then, one run of 20 machines on an overloaded host accounted for 89%, 97% and 84% of the three columns. [On 499 real machines](where-the-time-goes-trained.md#the-phases) it was 96% of both waits when calm, and 95% and **89%** under churn.
 
 ## What it costs
 

@@ -102,6 +102,8 @@ The unit keeps `Type=exec`: only the reload needs to notify.
 A surging DaemonSet counts a standby as ready, so a release that fails only after it has taken over does not halt the rollout, as it did before. The probe asks `--safe-to-stop`, which should slow that, and is no cure.
 The agents' request stays at half a core, since two whole ones never fit on a node of two.
 
+The simulator has no standby as such. It stages the old agent's end at any point of its withdrawal, the gap, and the successor's death. The preparation and the lock are run only by real programs, in chaos and in tests/cli/test_standby.py.
+
 ## What comes next
 
 1. Time the hand-over on a quiet host, and each change alone.
