@@ -10,7 +10,7 @@ Now only steady clocks move the protocol's clock. The rest of a gain is **unsure
 | Ignore every gain | Not built. It gives short ages as reliable, with evidence in hand |
 | Add the gain to earlier ages | Not built. A worker that crashed seconds ago would be an hour silent. It is done only for an optional worker's `silent_for`, where unknown means excused |
 | Let another neighbour's word end the doubt | That is the first bug: it may have been paused too |
-| Treat a successor's overlap with its predecessor as unsure too | Not built. [A pause through a neighbour's reboot](../bugs/fixed/pause-outlives-neighbours.md) would hand over expired messages again. Its only twin takes a clone, a wrong clock and an unheard original at once |
+| Treat a successor's overlap with its predecessor as unsure too | Not built. [A pause through a neighbour's reboot](../bugs/fixed/pause-outlives-neighbours.md) would hand over expired messages again. Its twin takes a clone, a wrong clock and an unheard original at once. [A second twin](../bugs/fixed/dead-boots-greeting-makes-up-pause.md) took no clone, and is told apart |
 | Count exactly that overlap | Two tests failed, short by 53 and 139 ms. So a rest of under a second is counted with it |
 
 A gain of under a second is otherwise ignored, since a hardware clock keeps whole seconds, and every other boot would raise a doubt. A doubt ends when the clock is set back, so with a time server a wrong clock costs only moments.

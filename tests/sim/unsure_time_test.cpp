@@ -135,6 +135,35 @@ TEST_P(UnsureTime, ACloneCountsForNoLongerThanItRanBesideItsOriginal) {
   EXPECT_GE(made_up(guest) + unsure(guest), 3600 * kSecond);
 }
 
+// One boot's last greeting arrives after the next has come and gone, with a wall clock far ahead.
+TEST_P(UnsureTime, ADeadBootsLateGreetingIsNoPause) {
+  Computer& neighbour = rig.computers[2];
+  Path& way = rig.network.path(neighbour.station, guest.station);
+  const auto is_linked = [&] {
+    return std::ranges::any_of(neighbour.station.links, [&](LinkId link) {
+      return rig.network.peer_station(link) == &guest.station;
+    });
+  };
+  rig.cut(neighbour, guest);
+  boot_ahead(368 * kSecond);
+  way.extra_delay = 1500 * kMillisecond;
+  rig.mend(neighbour, guest);
+  ASSERT_TRUE(rig.run_until(is_linked, 10 * kSecond));
+  rig.run_for(4 * kDelay);
+  neighbour.kill_agent();
+  way.extra_delay = 0;
+  neighbour.clocks.wall_origin -= 368 * kSecond;
+  reboot(2);
+  rig.run_for(1200 * kMillisecond);
+  power_off(2);
+  send_expiring(3, GetParam(), 3 * kSecond);
+  rig.run_for(2 * kSecond);
+  ASSERT_GE(made_up(guest) + unsure(guest), 360 * kSecond) << "the greeting was not read";
+  EXPECT_EQ(made_up(guest), 0);
+  EXPECT_TRUE(is_reliable());
+  EXPECT_TRUE(receives(GetParam()));
+}
+
 // Two boots of a machine are remembered, so the first is new again at its next frame.
 TEST(ForgottenBoot, HasNoWallClockForItsSuccessorToGainOn) {
   constexpr Time kWall = Time{1'800'000'000} * kSecond;

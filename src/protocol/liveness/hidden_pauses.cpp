@@ -87,6 +87,7 @@ void HiddenPauses::greet(MachineId peer, const Identity& identity, Time running_
       is_unknown(replaced.spoke_at) ? before.at - kLongestWait : replaced.spoke_at;
   Gain gain{.copy = identity.copy,
             .replaced_copy = before.copy,
+            .replaced_met_at = replaced.met_at,
             .after = last_word,
             .before = now,
             .span = std::min(wall_clock - now - before.wall_lead - before.least, kLatest),
@@ -107,7 +108,7 @@ Time HiddenPauses::review(Time now) {
   const Time listened = std::min(now - std::exchange(reviewed_at_, now), kNextWord / 2);
   for (Gain& one : gains_) one.listened += listened;
   const auto due = std::ranges::find_if(gains_, [](const Gain& one) {
-    return one.has_overlap() && one.listened >= kWaitForReplaced;
+    return one.has_overlap() && one.is_no_predecessor && one.listened >= kWaitForReplaced;
   });
   if (due == gains_.end()) return 0;
   // What is left must be either nothing, or enough to be shown.
@@ -115,7 +116,11 @@ Time HiddenPauses::review(Time now) {
   return count(is_all ? due->span + kGreetingTime : due->overlap, due->after, now);
 }
 
-bool HiddenPauses::is_in_doubt() const { return std::ranges::any_of(gains_, &Gain::has_overlap); }
+bool HiddenPauses::is_in_doubt() const {
+  return std::ranges::any_of(gains_, [](const Gain& one) {
+    return one.has_overlap() && (one.is_no_predecessor || one.listened < kWaitForReplaced);
+  });
+}
 
 // For a pause that came `after` that moment. It errs on the long side, so that no age is short and
 // nothing expires late.
@@ -154,6 +159,9 @@ Time HiddenPauses::observe(MachineId peer, const Identity& identity, Time sent_a
 
 void HiddenPauses::bound(MachineId peer, Time least, Time most, Time now) {
   ClockOffset& offset = peers_[peer].present.offset;
+  // The frame that gave these bounds was sent at most their difference ago.
+  for (Gain& one : gains_)
+    one.is_no_predecessor |= one.copy == offset.copy && now - (most - least) >= one.replaced_met_at;
   if (offset.is_known && now < settling_until_) return;
   const Time drift = drift_in(now - offset.at);
   // Otherwise the peer's own clock has stood still.

@@ -7,7 +7,8 @@
 //
 // A neighbour that has booted meanwhile has a new system clock. It shows a pause by having run for
 // longer than this machine has missed its last boot. So does a clone, and that overlap counts only
-// if its wall clock has gained as much and the last boot stays unheard.
+// if its wall clock has gained as much and the last boot stays unheard. An earlier boot's late
+// greeting looks the same, so a frame must also show that it has run since the last boot was met.
 //
 // Any further gain of a wall clock is a pause or a wrong clock, and nothing can tell which, since
 // every other neighbour may have been paused too. It is never counted. The view shows it as unsure
@@ -36,7 +37,8 @@ class HiddenPauses {
   // A peer has read `sent_at` from its system clock, before `now`. Returns the time that this
   // machine has missed, which the caller must add to its clock.
   Time observe(MachineId peer, const Identity& identity, Time sent_at, Time now);
-  // The peer's system clock minus this machine's clock is between these two.
+  // The peer's system clock minus this machine's clock is between these two. `least` is from the
+  // frame that has just been read.
   void bound(MachineId peer, Time least, Time most, Time now);
   // The most that the same difference can be by now, however late the peer's last word was, and
   // even after a pause too short to notice. `bound` must have been called for the peer.
@@ -64,13 +66,15 @@ class HiddenPauses {
   struct Gain {
     std::uint64_t copy = 0;
     std::uint64_t replaced_copy = 0;
+    Time replaced_met_at = 0;
     // If it was a pause, that came between these two.
     Time after = 0;
     Time before = 0;
     Time span = 0;
-    Time wall_lead = 0;  // The least that the boot has told.
-    Time overlap = 0;    // For how long both copies have run, if there was no pause.
-    Time listened = 0;   // For a word of the replaced one.
+    Time wall_lead = 0;              // The least that the boot has told.
+    Time overlap = 0;                // For how long both copies have run, if there was no pause.
+    Time listened = 0;               // For a word of the replaced one.
+    bool is_no_predecessor = false;  // It has run since that one was met.
 
     [[nodiscard]] bool has_overlap() const;
     // Any less is an ordinary error of a clock.

@@ -28,7 +28,7 @@ bool Pauses::note_heard(const Computer& listener, const Voice& voice, std::size_
   std::erase_if(gains, [&](const Gain& one) {
     return one.replaced == voice.boot && one.heard_since > (was_met_earlier ? 0 : kGreetingBytes);
   });
-  const std::size_t lookalikes_before = lookalikes.size();
+  bool looks_like_a_pause = false;
   const std::size_t bytes_before = is_known ? known->second.bytes : 0;
   // A new agent remembers only one boot of each neighbour.
   for (const auto& [boot, other] : boots) {
@@ -41,15 +41,21 @@ bool Pauses::note_heard(const Computer& listener, const Voice& voice, std::size_
     const Time gain = voice.greeted_wall - other.voice.told_wall;
     if (gain < kLeastGain) continue;
     gains.push_back({boot, listener.now(), listener.agent_started_at});
-    if (const Time overlap = other.heard_at - voice.started_at; overlap > 0 && !was_met_earlier)
+    const Time overlap = other.heard_at - voice.started_at;
+    if (overlap <= 0 || was_met_earlier) continue;
+    looks_like_a_pause = true;
+    // One that had ended before the other began is no clone, however late it is heard.
+    if (runs_[voice.boot].last_step >= runs_[boot].began)
       lookalikes.push_back({boot, std::min(gain, overlap + kSecond)});
   }
   boots[voice.boot] = {voice, now, listener.agent_started_at, bytes_before + bytes};
-  return lookalikes.size() != lookalikes_before;
+  return looks_like_a_pause;
 }
 
 bool Pauses::check(const Computer& computer) {
   Listener& listener = listeners_[computer.view_file];
+  const std::uint64_t boot = computer.view()->header->tenure.load().identity.copy;
+  runs_.try_emplace(boot, Run{.began = timeline_.now()}).first->second.last_step = timeline_.now();
   if (computer.view()->header->unsure_before.load() >
       (listener.gains.empty() ? 0 : listener.gains.back().at))
     violate("clock", "c{} is unsure of a time since which no wall clock has gained",

@@ -25,6 +25,11 @@ class Pauses {
     Time heard_by = 0;  // The start of the listener's agent that heard it.
     std::size_t bytes = 0;
   };
+  // When that boot's agents ran.
+  struct Run {
+    Time began = 0;
+    Time last_step = 0;
+  };
   // A clone that has greeted with a wall clock ahead of its original's.
   struct Lookalike {
     std::uint64_t replaced = 0;
@@ -46,6 +51,7 @@ class Pauses {
 
   const Timeline& timeline_;
   std::map<std::shared_ptr<Mapping>, Listener> listeners_;  // By view, which has a boot's memory.
+  std::map<std::uint64_t, Run> runs_;
 };
 
 }  // namespace hearsay::sim
