@@ -27,3 +27,5 @@ Another model read the rule and the tests before they were taken. It found the r
 
 - It recovered whenever an agent had ever advised that, so wrong advice would have rescued a fleet that was stuck within its limits. It now also counts the disks that it has itself wiped or rolled back: two among three machines, and otherwise three.
 - A recorded worker gave up any version that was called `superseded`. It now does so only in a fleet that has been recovered.
+
+A third model found that count too wide. It took every disk that was lost in the whole run, so losses that the record had got over one by one still allowed a rescue, and in a long run nearly always. It now takes only those whose machines are still not admitted.

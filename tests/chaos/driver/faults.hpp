@@ -57,8 +57,8 @@ class Faults {
   void step();
   // Completes the changes under way, and heals everything.
   void finish();
-  // Recovers the fleet if it has lost more disks than its record must bear, an agent has advised
-  // that, and the record is still stuck. Says whether it did.
+  // Recovers the fleet if more disks than its record must bear are lost and not yet admitted
+  // again, and an agent has advised that. Says whether it did.
   bool recover_if_advised();
 
   [[nodiscard]] std::size_t count() const { return count_; }

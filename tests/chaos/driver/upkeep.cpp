@@ -38,16 +38,17 @@ bool Faults::recover_if_advised() {
     }
     return false;
   };
-  const auto is_unadmitted = [&](const MachineEntry& machine) {
-    if (machine.retired) return false;
+  // A loss that the record has got over counts no longer.
+  const auto is_still_lost = [&](const MachineEntry& machine) {
+    if (machine.retired || !lost_disks_.contains(machine.id)) return false;
     const auto observer = Observer::open({fleet_.file_of(machine.id), machine.name, 0s, false});
     return observer && (*observer)->status().metric("record_life_admitted") == 0;
   };
   const auto& machines = fleet_.fleet().machines;
   const bool is_small = std::ranges::count(machines, false, &MachineEntry::retired) <= 3;
-  if (lost_disks_.size() <= (is_small ? 1U : 2U)) return false;
+  if (std::ranges::count_if(machines, is_still_lost) <= (is_small ? 1 : 2)) return false;
   const auto adviser = std::ranges::find_if(machines, has_advised);
-  if (adviser == machines.end() || std::ranges::none_of(machines, is_unadmitted)) return false;
+  if (adviser == machines.end()) return false;
   log("recover on " + adviser->name);
   asking_.emplace(std::vector<std::string>{sibling_program("hearsay"), "fleet", "recover", "-f",
                                            fleet_.file_of(adviser->id), "-m", adviser->name},
