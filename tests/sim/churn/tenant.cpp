@@ -165,7 +165,9 @@ void Tenant::work() {
   fetch(other);
   if (unsaved_.known() && endpoint().state().is_copied(unsaved_))
     annals_.saved(joiner_.opens_as(), std::exchange(unsaved_, {}), published_at_);
-  if (publishes_ && !unsaved_.known() && random_.one_in(30)) {
+  // A version from before a recovery is never confirmed.
+  if (unsaved_.known() ? endpoint().must_publish_again() : publishes_ && random_.one_in(30)) {
+    if (!unsaved_.known()) unsaved_since_ = now;
     const WorkerId own = joiner_.opens_as();
     unsaved_ = endpoint().publish(std::as_bytes(std::span(&own, 1)), computer().now()).value();
     published_at_ = now;

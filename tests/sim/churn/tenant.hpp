@@ -37,7 +37,9 @@ class Tenant {
   [[nodiscard]] Time opened_at() const { return stage_ == Stage::open ? opened_at_ : kEndOfTime; }
   [[nodiscard]] bool is_over() const { return stage_ >= Stage::retiring; }
   [[nodiscard]] std::string describe() const;
-  [[nodiscard]] Time unsaved_since() const { return unsaved_.known() ? published_at_ : kEndOfTime; }
+  [[nodiscard]] Time unsaved_since() const {
+    return unsaved_.known() ? unsaved_since_ : kEndOfTime;
+  }
   // As of its last opening.
   [[nodiscard]] std::optional<WorkerId> id() const { return id_; }
 
@@ -69,6 +71,7 @@ class Tenant {
   Stamp unsaved_;
   Time opened_at_ = 0;
   Time published_at_ = 0;
+  Time unsaved_since_ = 0;  // Earlier, if it had to publish again.
   std::optional<FetchProcess> fetch_;
   WorkerId fetched_ = 0;
   Stamp least_fetched_;
