@@ -121,7 +121,7 @@ Nobody has followed these.
 - By reading, a dropped copy whose block could not be read, or was taken over by an unsynced write, may be found again by a later scan. [Both are closed](logs.md#what-failed). Neither has been staged.
 - With `HEARSAY_PLANT=as_logs`, on a tree just before 442f51c1, seeds 5100046 and 5100249 failed as `spinning`. In the first, a deaf machine with full lanes sets a session's timer a few microseconds ahead in every turn, and no code of logs is at work. Pages in its lanes may still be the occasion. Seed 5100073 failed as `clock`, after two clocks stepped around a boot. None is traced further: that tree was not kept, and all three pass on 442f51c1 itself. So did 259 seeds from 5100001 on a later commit.
 - On 46502176, `--failover` seed 6200382 fails as `named pages`. The simulated `copies` keeps cached blocks beyond a cut, which Linux drops. It now drops them too, which made that seed pass.
-- Simulator seed 830012058 fails on 5e80dff8, and passes on a1340f76. [A right answer was called unreliable](seeds-that-fail.md#an-excluded-answer-in-a-calm-fleet), and that is not mended.
+- Simulator seed 830012058 fails on 5e80dff8, and passes on a1340f76. [A right answer was called unreliable](seeds-that-fail.md#an-excluded-answer-in-a-calm-fleet), and that is [open](bugs/excluded-holders-doubt-old-incarnation.md).
 - A recovery that undoes a retirement let that sender's message come twice. That is [fixed](bugs/fixed/revived-senders-message-comes-twice.md).
 - Simulator seed 731004016 fails as `no progress` on 65840bdf. It is stuck, and not slow: a retired third witness was scrapped before it had yielded its seat, so no machine can be added, and the log named no write-off. That is [a bug that was fixed since](bugs/fixed/growth-waits-with-advice-that-names-no-write-off.md). The seed was traced on its own commit, and not run with that fix.
 - Seeds 62058391, 62058409 and 843028489 once timed out. They have 37 to 40 machines, and pass in 34 to 88 s on a busy host. That was on a later commit than theirs, which was not noted, and with the trial of readers' stamps.
@@ -129,4 +129,4 @@ Nobody has followed these.
 - `OldDiskWithoutRecord.KeepsItsCopiesAsideWhereTheyOutliveNoSave` failed with 16 of 30 values of `HEARSAY_RIG_SEED`, only in its count of unclaimed copies. Its disk had five old incarnations, since a dropped one is not blanked. Most likely the count was four only where the member's record lagged behind the save, so that the index took the copies first and kept four. That was not confirmed. The fetch was right either way.
 - Two lines of faults.md were called possibly weaker than at 3cb2bf44. Neither is. Expiry went by the machine's own clock then too, with no wait and no mark: the wait of up to 1.2 s is new, and is in the changelog. An old home can send after its successor opens only if a `take_over` was wrong, which the promises then excluded whole.
 - Seed 485 failed as `clock` on 56792a9f, by the check's fault. An agent had read only two greetings of a neighbour's boot, and forgot it when the next boot spoke. A third greeting came a second late, with a wall clock 368 s ahead, so the agent rightly called that time unsure. The check now allows that, and still excuses no added time for it. It may be the cause of 5100073, which was not rerun.
-- A second reader (a model) saw more in that case. If the live boot then stays unheard for 0.4 s, the dead one looks like a clone, and the agent may add its uptime as a pause. Messages would then expire early, which the manual allows only beside a clone. It was only read, and is not staged.
+- A second reader (a model) saw more in that case: the dead boot can pass for a clone. That was real, and is [fixed](bugs/fixed/dead-boots-greeting-makes-up-pause.md).

@@ -153,10 +153,14 @@ Of 8,000 fresh seeds and 2,250 with `--churn`, 13 failed. All but one are traced
 ## An excluded answer in a calm fleet
 
 Seed 830012058 fails as `unreliable` on 5e80dff8, with or without the trial of readers' stamps. It passes on 3cb2bf44, where it takes another course.
-An observer asks about a subject's third incarnation by name, and leaves out three of its four holders. The answer names the fourth, rightly, with event 23. But the last canvass had omitted that incarnation, so its floor is still 50, which is what two of those left out hold. Nothing then proves that no other has more than 23, and the doubt is `excluded`. No answer is wrong. Whether the next canvass would have ended the doubt was not tried, and nothing was changed.
+An observer asks about a subject's third incarnation by name, and leaves out three of its four holders. The answer names the fourth, rightly, with event 23. But the last canvass had omitted that incarnation, so its floor is still 50, which is what two of those left out hold. Nothing then proves that no other has more than 23, and the doubt is `excluded`. No answer is wrong. Whether the next canvass would have ended the doubt was not tried, and nothing was changed. It is [a known issue](bugs/excluded-holders-doubt-old-incarnation.md).
 
 ## The chaos run `stuck`, with seed 20121
 
 It failed `old_state_is_listed` on 3cb2bf44, and the check was wrong. Worker 9 was paused for 6.2 s, with a `spill_quota` of 1 MiB, and worker 10 died 2.1 s into that. The five answers that were printed came 0.12 to 0.25 s after worker 9 went on, and took the messages of worker 10 that had waited. The manual counts an accepted message as heard.
 
 The check already excused a reader's start. It now excuses the end of a reader's pause for as long, but only with a lowered quota, and only if that reader then read a message of the dead worker. On the same record 65 of the 76 answers are still judged, and hold. With the default quota nothing changes.
+
+## A tenant that did not publish again
+
+`--churn` seed 941500415 fails as `unsaved state` on 194552ac, and the simulated worker was wrong. A fleet of two waited for a recovery after a boot. A worker published meanwhile, and such a version is never confirmed: `wait_for_copies` tells it to publish again. The plain simulator's workers do that, but those of `--churn` waited for good. They now publish again when told to, and the time allowed still counts from the first try. That seed then passes.

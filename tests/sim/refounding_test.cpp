@@ -325,6 +325,7 @@ class MoveLostByAll : public MovedAmongNine {
     power_off(others);
     power_off({kLostHome});
     give(before, {0});
+    record_with_the_move = rig.computers[kLostHome].disk.record().fleet_record;
     for (Computer& one : rig.computers)
       one.disk.restore({one.disk.record().incarnations, backups[one.index()].first});
     for (const std::size_t machine : others) {
@@ -339,9 +340,16 @@ class MoveLostByAll : public MovedAmongNine {
     rig.workers[0].reset();
     give(with_move(rig.computers[0].in_force(), 0, kLostHome), {0});
   }
+  void boot_with_its_own_record() {
+    Disk& disk = rig.computers[kLostHome].disk;
+    disk.restore({disk.record().incarnations, record_with_the_move});
+    boot(kLostHome);
+    rig.run_for(10 * kSecond);
+  }
 
   Stamp lost;
   Stamp saved;
+  FileImage record_with_the_move;
 };
 
 TEST_F(MoveLostByAll, BuriesNoLaterSave) {
@@ -361,6 +369,24 @@ TEST_F(MoveLostByAll, ExpectedToFail_BuriesNoLaterSaveIfItIsMadeAgainFirst) {
   move_to_the_lost_home();
   rig.run_for(2 * kSecond);
   boot(kLostHome);
+  rig.run_for(10 * kSecond);
+  const Stamp given = fetch(0, 0).stamp;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(given, saved), "given");
+}
+
+TEST_F(MoveLostByAll, ExpectedToFail_BuriesNoLaterSaveIfItIsMadeAgainAndTheDiskIsWhole) {
+  move_to_the_lost_home();
+  rig.run_for(2 * kSecond);
+  boot_with_its_own_record();
+  const Stamp given = fetch(0, 0).stamp;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(given, saved), "given");
+}
+
+TEST_F(MoveLostByAll, ExpectedToFail_BuriesNoLaterSaveIfTheRecoveryComesLate) {
+  rig.run_for(2 * kSecond);
+  boot_with_its_own_record();
+  expect_sure(0, 0, saved);
+  recover_on(0);
   rig.run_for(10 * kSecond);
   const Stamp given = fetch(0, 0).stamp;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(given, saved), "given");
