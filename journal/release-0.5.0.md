@@ -1,0 +1,53 @@
+# The checks of release 0.5.0
+
+All ran on one shared host of 32 cores, whose load average was often above 100.
+
+## What earlier releases stored
+
+Each fixture in tests/cli/released was written by that release's own program. These tests had never been seen to fail, so each reader was broken in turn, in a scratch build.
+
+| Release | Formats | The reader was made to | Tests that then failed |
+|---|---|---|---|
+| 5af56ec | Fleet file 1, key file, incarnation record 1 | Call record 1 damaged | 3, of this release and the next |
+| d4d7cd7 | State in shared memory, `snapshot --out` | Skip `copies` 2, to which it is converted | 1 |
+| 3758520 | Incarnation record 2, `copies` 1, manifest 1, `snapshot --json` | Call the record damaged; skip the copies; refuse the manifest | 5; 6; 1, with the next release's |
+| c237136 | Manifest 2 | Refuse it | 3, with the later releases' |
+| 0127566e | `record` 1, `copies` 2 | Take the record for empty; skip the copies | 1; 1 |
+| 3cb2bf44 | Incarnation record 3, `record` 2, level 7 | Call the first damaged; take the second for empty | 1; 2 |
+
+Nothing that 5af56ec wrote was opened by a test, so its fixture is new. The readers of the fleet file, the key, `snapshot --json` and a folder with no manifest were not broken.
+
+## The upgrade
+
+tests/upgrade/run takes six agents under load from 3cb2bf44 one at a time, takes three back, sees `finalize` refused, upgrades them again, finalizes, and restarts all once more. Its `unknown` outcomes are for the one message in 1,000 that its workers reject, and the checker excuses no other.
+
+| The new agent | The test as it was | With one message in ten a request |
+|---|---|---|
+| Is the real one | Passes | Passes: 332,219 messages and 35,875 requests, none refused |
+| Uses the express lane at level 7 | **Passes** | Fails four rules |
+| Takes 8 s to start, once | Not run | Fails three rules, with 213 not delivered |
+
+So its load had missed the largest change of level 8 on the wire, and now has requests. It still never starves an agent, so it does not show that credit waits for level 8. It restarts agents, and uses no standby.
+
+## Fuzzers
+
+No target reached `page_ask`, `pages`, `pulling`, `wait_question` or `wait_answer`, which travel inside sessions. `pulls` now edits them there, and its 40 seeded inputs meet each between 22 and 289 times. It has found no bug. Its first form failed because it waited 1 s for an ask that an edit had swallowed, which an agent gives up after 32 s.
+
+## The scripts of earlier bugs
+
+These are the testers' original scripts, which are kept outside the project. The eight that time load and threads were left out. An early pass ran on 194552ac, and found no regression.
+
+| Scripts | Hold | Do not |
+|---|---|---|
+| 11 of bugs that were open at 3cb2bf44 | 6 | 5, each a [known issue](../docs/known-issues.md) |
+| 162 of bugs up to 0.4 | 162 | |
+| 191 of bugs of 0127566e | 187 | 4, as below |
+
+Twelve of the 187 drive the example pipeline, which has since been written anew. They ran 3cb2bf44's example on today's library and agents.
+
+| Script | Why it fails | An adapted copy |
+|---|---|---|
+| `go-message-outlives-expiry` | [It judges by the wrong clock](bugs/fixed/go-message-outlives-expiry.md) | Holds, by a later reading |
+| `finalize-passes-agent-that-went-back` | A new fleet now begins at the newest level, so there is nothing to finalize | Holds, in a fleet that the older release founded |
+| `upgrade-with-older-file-denies-state` | It holds on 3cb2bf44. Now the agent refuses the file, and asks for `upgraded = true`, as the changelog says | Holds with that key, and the state is whole |
+| `swapped-out-machine-denies-saved-state` | Its set-up meets [the refusal that fixed it](bugs/fixed/swapped-out-machine-with-old-files.md), as on 3cb2bf44 | None |
