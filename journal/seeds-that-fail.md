@@ -164,3 +164,7 @@ The check already excused a reader's start. It now excuses the end of a reader's
 ## A tenant that did not publish again
 
 `--churn` seed 941500415 fails as `unsaved state` on 194552ac, and the simulated worker was wrong. A fleet of two waited for a recovery after a boot. A worker published meanwhile, and such a version is never confirmed: `wait_for_copies` tells it to publish again. The plain simulator's workers do that, but those of `--churn` waited for good. They now publish again when told to, and the time allowed still counts from the first try. That seed then passes.
+
+## A newcomer that was not listed
+
+`--churn` seed 7720026 fails as `missed flag` on fa8460e1, and the product was wrong. That is [fixed](bugs/fixed/last-owners-life-hides-newcomer.md), and the seed passes.

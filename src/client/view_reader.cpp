@@ -180,7 +180,9 @@ Coverage ViewReader::coverage(Time now) const {
   for (std::size_t index = 0, count = view_.column_count(); index < count; ++index) {
     const auto q = static_cast<WorkerId>(index);
     const Time last = of_life ? view_.alive_at(q) : view_.heard_after(q);
-    const bool may_have_ended = of_life && view_.vitals(q).running.load() == 0;
+    // A sign of the column's last owner says nothing of this one.
+    const Incarnation running = of_life ? view_.vitals(q).running.load() : 0;
+    const bool may_have_ended = of_life && (running == 0 || view_.is_bygone(q, running));
     if (age_of(last, now) < threshold && !may_have_ended) {
       if (of_life && last <= unsure_before && age_of(view_.earliest(last), now) >= threshold)
         rely_only_if(answer.coverage, !view_.is_member(q), Doubt::distance);

@@ -82,6 +82,35 @@ TEST_F(EarlyWord, NorHasOneInAReusedColumn) {
   }
 }
 
+// The asker is never told that the first has ended.
+TEST_F(EarlyWord, TheLastOwnersSignOfLifeHidesNoNewcomer) {
+  Computer& asker = rig.computers[0];
+  const auto has_ruled = [&](Computer& home, const ApplicationForm& form) {
+    const Desks desks{home.state_file->base(), home.view()->header->geometry.state};
+    const auto application = Application::post(desks.header().applications, form, home.now());
+    home.wake_agent();
+    rig.run_for(3 * kSecond);
+    return application->take_ruling().has_value();
+  };
+  apply(rig.computers[1], Wish::join, "first");
+  auto process = open(rig.computers[1], kNew);
+  const Incarnation first = process->endpoint().incarnation();
+  rig.run_for(kSecond / 2);
+  asker.kill_agent();
+  process.reset();
+  ASSERT_TRUE(has_ruled(rig.computers[1], {Wish::retire, FixedText<64>("first"), first}));
+  ASSERT_TRUE(has_ruled(rig.computers[2], {Wish::join, FixedText<64>("second")}));
+  ASSERT_TRUE(asker.start_agent());
+  const auto is_hidden = [&] {
+    const Silent answer = ViewReader(*asker.view(), nullptr)
+                              .silent(Duration(60 * kSecond), Silence::life, asker.now());
+    return asker.view()->is_member(kNew) && asker.view()->is_bygone(kNew, first) &&
+           std::ranges::count(answer.workers, kNew, &Presence::worker) == 0;
+  };
+  EXPECT_FALSE(rig.run_until(is_hidden, 5 * kSecond, 100 * kMicrosecond));
+  EXPECT_TRUE(asker.view()->is_bygone(kNew, first));
+}
+
 TEST_F(EarlyWord, ARollThatLacksItSpeaksForAsLongAsItsMachineBeats) {
   Computer& home = rig.computers[1];
   home.lacks_room_for_names = true;
