@@ -68,7 +68,7 @@ These are `perf` samples of the agent with the idle workers, less those of its t
 With no requests, `strace` counted 45,958 system calls in 14 s before and 23,552 after, against 7,550 with no idle workers. Of those, `lstat` fell from 26,371 to 4,240, and `fcntl` stayed at 13,760.
 The price is that `hearsay_resident_bytes` can be 6 s old beside 1,000 workers. Up to about 190 it is a second old, as before. The other three changes alter no behaviour: eight seeds gave the same traces. No test notices if they are undone.
 
-**The aim of 1.5 is not shown.** That host could not tell the builds apart: nine readings of the ratio were 1.4 to 2.0 before, and 1.4 to 2.2 after.
+**The aim of 1.5 is not shown.** That host could not tell the builds apart: nine readings of the ratio were 1.4 to 2.0 before, and 1.4 to 2.2 after. The bug's own script, in turn at a load of 30 to 70, gave 1.7, 1.5 and 1.9 before, and 1.9, 1.9 and 1.6 after.
 
 - **The glance is a miss in the page tables.** 89% of its samples are at the first touch of a mailbox, about 300 ns each. Only a shared table of signs would end that, which changes the format of shared memory. To glance less often would misdate rows, since each tick vouches that it has taken in all that workers did.
 - **Visits every 8 s in place of each second** gave 1.5 to 2.1 in six readings, which shows nothing. A kept queue's end and the passing of bases also wait for that visit, so it was not taken.
