@@ -28,7 +28,8 @@ At a round trip of 0.1 ms a read rose from 444-478 MB/s to 507-612, and a messag
 
 - **Half of a fast link** is about 550 MB/s. With no pace at all a read made 350 to 380. A receiver lets a bulk lane have about 1.5 MB on its way, by its plan of 8.3 MB for reassembly, and the agents' turns then make the round trip 3.5 ms or more. Each agent is at 0.7 to 0.8 of a core by then, and at 1.0 for 550 MB/s on the short link, with no one function above a tenth. So it takes both more memory for lanes and cheaper bytes, and messages on that thread would then miss their own must.
 - **A silent member is given a second**, since most are agents that restart. That alone is twice the must for 256 MiB on the fast link. The rest goes at about 400 MB/s, as above, to a disk that takes 900 to 1,500. Only a member that has caught up beforehand would meet it.
-- **A backup's p99** on the slow link is 0.4 ms above a repair's, at both sizes. That has not been traced.
+- **A backup's p99** on the slow link is 0.4 ms above a repair's, at both sizes. On real agents that is not traced. It is not the copy into the reader's desk, which took 28 ms of CPU in all, and seldom over 0.15 ms at once.
+  The simulator shows a likely cause. In 15 of 16 reads of 250 MiB the p99 is 2.3 to 3.1 ms, against 1.4 when calm, and in the other 1.6. In the five that were looked at, nearly all late messages are of the first 0.6 s. In one that was traced, answers came 1.3 to 2.7 ms late for 80 ms, even at the least window. The pace excused 2 ms, as it must for [a delay that comes and goes](#what-failed), and then filled that allowance with its own queue until it had worn off. That would not explain the run of 2.5 GiB. Ending the excuse sooner is the thing to try, on a quiet machine.
 
 ## Causes, and what each change gained
 
@@ -38,6 +39,7 @@ All figures are of `log_links`, on a quiet machine of 32 cores unless a row says
 |---|---|---|
 | The puller asked for up to 340 KB, three times over, and each answer left as one burst | The giver spaces records evenly, under a window that follows the delay ([page_pace](../src/protocol/state/page_pace.hpp)). The puller's pace is deleted | At 125 MB/s a message's p99 in a repair fell from 7.1 ms to 2.2. With no pace at all it is 9.4 |
 | A desk, or three stretches, held 1 MiB, where 2.5 were on their way | A long copy borrows 6 MiB if the agent's bound has room. Desks pull ahead, and a sync covers 1 MiB | With no pace, at 1,250 MB/s, a read rose from 240-265 MB/s to 350-380, and a repair from 230-300 to 400-445. The pace gives some of that back |
+| A desk took asks in the order of its places. A later one could use up a stretch that was pulled ahead, so that the earlier ones' pages came again: 24% more in one simulated read | It takes them in the reader's order. This came after the table above | In 16 simulated reads at 125 MB/s, from 85-92 MB/s to 105-113, while a message's p99 went from 1.6-3.1 ms, with a median of 2.3, to the same range, with 2.7. Real agents on a busy host showed no difference in three runs each, at either rate |
 
 ### Rival paces
 

@@ -257,6 +257,8 @@ TEST_F(LongCopies, BorrowMemoryForAFastLink) {
   ASSERT_TRUE(rig->run_until(has_read_all, 10 * kSecond, 100 * kMicrosecond));
   EXPECT_EQ(records, kPages);
   EXPECT_GT(rate_so_far(), kFast * 3 / 10);
+  // But for the start, when the desk has yet to pull ahead, no page comes twice.
+  EXPECT_LE(outsider.agent()->metrics().log_bytes_pulled, (kPages + 256) * kPageBytes);
   EXPECT_LE(outsider.agent()->memory(), fleet.settings.agent_memory);
 }
 

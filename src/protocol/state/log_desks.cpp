@@ -52,10 +52,20 @@ void LogDesks::take(std::size_t slot, const LogAsk& ask) {
                    LogHead::bytes_for(LogHead::kMostRuns));
 }
 
+// In their readers' order: a stretch that was pulled ahead goes once its last page has been given.
 void LogDesks::take_asks() {
+  struct Posted {
+    std::size_t slot = 0;
+    LogAsk ask;
+  };
+  FixedList<Posted, kSlots> posted{};
   for (std::size_t slot = 0; slot < kSlots; ++slot) {
-    if (const LogAsk ask = place(slot).ask.load(); ask != taken_[slot].answer.ask) take(slot, ask);
+    if (const LogAsk ask = place(slot).ask.load(); ask != taken_[slot].answer.ask)
+      posted.push({slot, ask});
   }
+  std::ranges::sort(std::span(posted.items).first(posted.count), {},
+                    [](const Posted& one) { return one.ask.serial; });
+  for (const auto& [slot, ask] : posted.span()) take(slot, ask);
 }
 
 void LogDesks::on_bytes(std::uint64_t number, Bytes bytes) {
