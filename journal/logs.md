@@ -26,6 +26,21 @@ All steps of the plan are in the source, but for a member that catches up before
 Keeping all state as logs was the cheapest way to reach recoveries, refoundings, reused ids and unclaimed copies. A stand-in turns each version into a head in its mailbox, so all faults and checks apply unchanged. Rings and desks have no part in it, and so have met no recovery in the simulator.
 The real 3cb2bf44 exits with 3 on a folder that has a head, with or without its record, and leaves `copies` and the pages as they were. That was tried by hand.
 
+## What was asked for, and is not met
+
+| Asked | Stands |
+|---|---|
+| A read elsewhere at half of plain TCP | 0.7 at 125 MB/s, but 0.28 to 0.37 at 1,250. [What is in the way](log-speed.md#what-stands-in-the-way) of this row and the next two |
+| Saves wait for a repair no longer than a copy at half of plain TCP | Met at 125 MB/s. At 1,250 it is 1.7 s for 0.5, or 7.7 s for 5.2 at ten times the size |
+| Others' p99 within 1.5 times calm | 1.6 to 2.0 in a backup from another machine. In a repair 1.15 to 1.56, which is at the line |
+| The same memory at 256 MiB as at 1 MiB | So for a worker. An agent has 5 to 11 MB more, and no more than that at 2.5 GiB |
+| A restart in place within 2 s | Met from the system's cache. From a cold disk it was not measured |
+| The goals | The size and the restart are met. A small commit takes a little over twice a `publish`. The rest are missed, and no member catches up beforehand |
+| Pulls are the lowest class of the bounded turn | They have no class. While messages lack time, each use gets one long stretch at a time |
+| A planted bug for each invariant | Each has one, but the check `lost pages` has never been seen to fail: directed tests catch its two |
+| Clear errors that name the cause | But for [a backup of a log that is damaged everywhere](bugs/damaged-log-backup-blames-machines.md) |
+| The tutorial shows the example's claims | It shows counting once through a forced move. Failing over with no operator, and the power loss of all, are only in the example |
+
 ## What a second reading found
 
 The first three came from reading the code again. An independent tester (a model) found the first too, and the rest, and staged all but the second and the last on real agents.

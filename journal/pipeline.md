@@ -62,3 +62,23 @@ They were gone through again. Each that staged something which the example still
 | A late roll of gifts; a successor's `draining` flag | 2 | Nothing: neither exists any more |
 
 Two are new: a deploy within the grace moves no shard, and a power loss of all while shards move.
+
+## Can they fail?
+
+Each row is one temporary change to the example, and one run.
+
+| Mutation | Cases that failed |
+|---|---|
+| A resent batch counts again | 8 of 24, and after the repair below all 24 |
+| Only the first that is resent to a shard since it opened counts again | 7 of 24, and then 22. The other two open no shard twice |
+| A shard forgets its totals as it opens | The same 22 |
+| No `TakeOver` | All 3 that were run: a death, a pause, and a machine that was never heard |
+| The grace is an hour | The first two of those. A machine that was never heard gets no grace |
+| No grace | The deploy within it |
+| A gateway answers before the outcome | Both that were run |
+| A gateway takes a body that was cut short | Its test |
+| A shard does not wait for its save | 1 of 11: the shard that was taken over unawares |
+
+- **Counting twice was caught only by luck**, if a fault struck between a save and its answer. The plain power loss of all missed both mutations. Now a source that is idle during the fault sends its last batch again afterwards.
+- **One test failed by itself**, 11 times in 400 on a busy host. An aggregator's threads ran on after `SIGSTOP`, and saved parts of batches that the test took for unread. It now waits until the process has stopped: 0 in 400.
+- The last row is the weak one. These power losses drop no unsynced write, so a confirmation that comes too early is nearly always made good. `tests/chaos/failover` and the simulator check that rule, but not this program's keeping of it.
