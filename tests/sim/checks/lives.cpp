@@ -112,10 +112,22 @@ void Lives::begin(Computer& computer, const Permit& permit) {
   residents_[computer.index()].push_back(&life);
 }
 
-void Lives::require_synced(const Computer& computer, const Lifetime& life) const {
+std::uint64_t Lives::synced_era(const Computer& computer) {
   Floors synced;
-  if (!synced.load(computer.disk.backups().back().incarnations.bytes(), computer.fleet) ||
-      synced.of(computer.machine()).era < era_of(life.incarnation)) {
+  return synced.load(computer.disk.backups().back().incarnations.bytes(), computer.fleet)
+             ? synced.of(computer.machine()).era
+             : 0;
+}
+
+void Lives::note_folder_going(const Computer& computer) {
+  std::uint64_t& era = eras_moved_aside_[{computer.index(), computer.boot_id}];
+  era = std::max(era, synced_era(computer));
+}
+
+void Lives::require_synced(const Computer& computer, const Lifetime& life) const {
+  const auto aside = eras_moved_aside_.find({computer.index(), computer.boot_id});
+  if (synced_era(computer) < era_of(life.incarnation) &&
+      (aside == eras_moved_aside_.end() || aside->second < era_of(life.incarnation))) {
     violate("unsynced", "{} was permitted before a synced record covered it", life.label());
   }
 }

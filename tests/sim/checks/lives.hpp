@@ -159,6 +159,8 @@ class Lives {
   // Says whether a worker of this computer may start below one of its earlier incarnations,
   // because another computer has taken the worker over and this one cannot know.
   std::function<bool(const Computer&, const Lifetime& higher)> outranked;
+  // Its state folder is about to be moved aside. The boot keeps the era that it had synced there.
+  void note_folder_going(const Computer& computer);
 
  private:
   // The newest event that a message has brought to a queue with no reader.
@@ -179,6 +181,7 @@ class Lives {
   std::optional<Track> note_traffic(Lifetime& life, const Ports& ports, WorkerId q);
   void note_flights(Lifetime& life, Track track, WorkerId q, const SendState& sent);
   bool note_acceptance(Lifetime& life, Track track, WorkerId q, Mark accepted);
+  static std::uint64_t synced_era(const Computer& computer);
   void require_synced(const Computer& computer, const Lifetime& life) const;
 
   Timeline& timeline_;
@@ -197,6 +200,8 @@ class Lives {
   Time longest_interval_ = 0;  // Of events, in any view so far.
   std::vector<Hearing> hearings_;
   std::map<std::size_t, std::vector<Lifetime*>> residents_;
+  // By computer and boot.
+  std::map<std::pair<std::size_t, std::uint64_t>, std::uint64_t> eras_moved_aside_;
 };
 
 }  // namespace hearsay::sim

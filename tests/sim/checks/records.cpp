@@ -25,6 +25,8 @@ void Records::after_step(const Computer& computer) {
   if (std::exchange(watched.mark, service.current().mark) != service.current().mark) {
     note_write_offs();
     chronicle_->notice(service.current());
+    if (service.current().entry != 0)
+      foundings_.try_emplace(service.current().origin.lineage, foundings_.size());
   }
   if (watched.asked && chronicle_->notice_answer(service, *watched.asked)) watched.asked.reset();
 }
@@ -64,16 +66,22 @@ void Records::keep_asking() {
   });
 }
 
-Computer* Records::furthest() const {
+Computer* Records::furthest(bool must_serve) const {
   Computer* best = nullptr;
-  const auto rank = [](const Computer& computer) {
+  const auto is_in_service = [](const Computer& computer) {
+    const auto* self = computer.agent()->record().current().machines.find(computer.machine());
+    return self != nullptr && !self->retired;
+  };
+  const auto rank = [&](const Computer& computer) {
     const FleetRecord& record = computer.agent()->record().current();
-    const RecordedMachine* self = record.machines.find(computer.machine());
-    return std::pair(record.entry, self != nullptr && !self->retired);
+    // Entries of two foundings do not compare, and only the later can have the latest saves.
+    const auto founding = foundings_.find(record.origin.lineage);
+    const std::size_t order = founding != foundings_.end() ? founding->second + 1 : 0;
+    return std::tuple(order, record.entry, is_in_service(computer));
   };
   for (Computer& computer : site_.computers) {
-    if (computer.agent() != nullptr && (best == nullptr || rank(computer) > rank(*best)))
-      best = &computer;
+    if (computer.agent() == nullptr || (must_serve && !is_in_service(computer))) continue;
+    if (best == nullptr || rank(computer) > rank(*best)) best = &computer;
   }
   return best;
 }
@@ -109,10 +117,15 @@ bool Records::may_need_recovery() {
 }
 
 void Records::recover() {
-  const Computer* leading = furthest();
-  if (leading == nullptr) return;
-  site_.timeline.trace("the operator recovers the fleet record on c{}", leading->index());
-  leading->agent()->use_record([](RecordService& service) { std::ignore = service.recover(); });
+  const auto is_wrong_place = [&](const Computer* computer) {
+    if (computer == nullptr) return false;
+    site_.timeline.trace("the operator recovers the fleet record on c{}", computer->index());
+    Result<> result;
+    computer->agent()->use_record([&](RecordService& service) { result = service.recover(); });
+    return !result && result.error().code == Errc::invalid_argument;
+  };
+  // A machine that its own record does not have in service refuses, and says so.
+  if (is_wrong_place(furthest())) is_wrong_place(furthest(true));
 }
 
 }  // namespace hearsay::sim

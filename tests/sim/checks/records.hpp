@@ -15,7 +15,7 @@ class Records {
   void keep_asking();
   [[nodiscard]] Chronicle& chronicle() { return *chronicle_; }
 
-  // The latest that a running agent has, if any runs.
+  // The latest that a running agent has, of the latest founding, if any runs.
   [[nodiscard]] const FleetRecord* latest() const;
   // For a healed fleet: describes an agent that is behind another, or whose life is not admitted.
   [[nodiscard]] Complaint unsettled() const;
@@ -35,11 +35,12 @@ class Records {
 
   void note_write_offs();
   void note_if_repaired();
-  [[nodiscard]] Computer* furthest() const;
+  [[nodiscard]] Computer* furthest(bool must_serve = false) const;
 
   Site& site_;
   std::unique_ptr<Chronicle> chronicle_;
-  std::vector<Watched> watched_;  // By computer.
+  std::vector<Watched> watched_;                    // By computer.
+  std::map<std::uint64_t, std::size_t> foundings_;  // How many were seen before each.
 };
 
 }  // namespace hearsay::sim

@@ -318,10 +318,11 @@ void Silences::check_state_flag(const Questioner& asker, WorkerId q, const Prese
   if (flag->cause == Cause::machine_unheard) {
     if (!health_.in_view(*life, asker.computer, now - kSilence)) return;
     // A clean start counts as joined all along, but a new agent asks the others when its workers
-    // were heard only once it has caught up.
-    if (now - life->computer->agent_started_at < kRecovery &&
-        asker.computer.view()->life(q).is_undecided())
-      return;
+    // were heard only once it has caught up. One that is cut off by then cannot, and must say so.
+    const bool may_abstain = now - life->computer->agent_started_at < kRecovery ||
+                             (!reliable && !health_.joined_to_any(*life->computer, now) &&
+                              life->computer == &asker.computer);
+    if (may_abstain && asker.computer.view()->life(q).is_undecided()) return;
     violate("false flag", "c{} hears the machine of {}, but calls it unheard",
             asker.computer.index(), life->label());
   }

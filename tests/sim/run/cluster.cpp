@@ -116,6 +116,7 @@ void Cluster::on_exit(Computer& computer, const std::optional<Error>& failure) {
     if (judge.records.may_need_recovery() &&
         (asks || failure->detail.ends_with("with an empty one"))) {
       site.timeline.trace("the state folder of c{} is moved aside", computer.index());
+      judge.lives.note_folder_going(computer);
       computer.disk.restore({});
       computer.disk.copies.replace({});
       judge.states.disk_lost(computer);
