@@ -29,6 +29,33 @@ TEST(BeforeTheRecord, AMovedWorkerStaysHeldThroughTheFirstEntry) {
   EXPECT_TRUE(opens());
 }
 
+// A lone machine takes a second only by its own file, so the record lacks both newcomers for long.
+TEST(BeforeItsEntry, AWorkerThatAFileMovesToANewMachineWaitsForTheRecord) {
+  Rig rig(make_fleet(1, 1));
+  ASSERT_TRUE(rig.boot());
+  rig.run_for(2 * kSecond);
+  Fleet grown = with_machines(rig.computers[0].fleet, 2);
+  grown.workers = make_fleet(1, 2).workers;
+  Computer& newcomer = rig.add_computer(1, grown);
+  ASSERT_TRUE(newcomer.start_agent());
+  rig.run_for(2 * kSecond);
+  ASSERT_NE(newcomer.agent()->record().current().entry, 0U);
+  rig.cut(rig.computers[0], newcomer);
+  newcomer.install(with_move(grown, 1, 1));
+  rig.computers[0].install(grown);
+  rig.run_for(kSecond);
+  WorkerProcess first(rig.computers[0], 1);
+  ASSERT_TRUE(rig.run_until([&] { return first.try_open(); }, 5 * kSecond));
+  WorkerProcess moved(newcomer, 1);
+  const auto opens = [&] { return rig.run_until([&] { return moved.try_open(); }, 10 * kSecond); };
+  ASSERT_FALSE(opens());
+  newcomer.kill_agent();
+  ASSERT_TRUE(newcomer.start_agent());
+  ASSERT_FALSE(opens());
+  rig.mend(rig.computers[0], newcomer);
+  EXPECT_TRUE(opens());
+}
+
 TEST_F(OneFile, ANewMachineCannotHaveTheAddressOfOneInService) {
   rig.run_for(kSecond);
   Fleet file = with_machines(first_file(), 8);

@@ -68,12 +68,12 @@ void Handovers::follow(const RecordNews& news) {
   review_fresh();
 }
 
-// With no record to go by, a worker waits for one, unless it was let run already or is drafted
-// here.
+// A worker that no record places waits for one that does, unless it was let run already or is
+// drafted here.
 void Handovers::follow_fleet() {
-  if (!lacks_record_) return;
   for (const WorkerEntry& worker : context_.fleet.workers) {
     if (worker.machine != context_.self || worker.retired) continue;
+    if (!lacks_record_ && record_.current().workers.find(worker.id) != nullptr) continue;
     const Latch<Permit>* place = context_.view.permit(worker.id);
     const Permit permit = place != nullptr ? place->load() : Permit();
     const bool may_run =

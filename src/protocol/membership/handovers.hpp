@@ -20,7 +20,7 @@ class Handovers {
   // It must hear of each entry before the fleet in force changes.
   Handovers(Context& context, RecordService& record, IsTakenOver is_taken_over);
 
-  // Call before the residents follow `context.fleet`.
+  // Call before the residents follow `context.fleet`, unless all that is new is from the record.
   void follow_fleet();
   // Call in each turn, after the record's own work.
   void update();
