@@ -168,3 +168,19 @@ The check already excused a reader's start. It now excuses the end of a reader's
 ## A newcomer that was not listed
 
 `--churn` seed 7720026 fails as `missed flag` on fa8460e1, and the product was wrong. That is [fixed](bugs/fixed/last-owners-life-hides-newcomer.md), and the seed passes.
+
+## A reply that was sent too late
+
+Seed 941005770 fails as `held up` on 194552ac, and the check was wrong. A request timed out at a busy asker, though its reply had been sent 1.9 s before. That was first put down to a full queue of replies, and the check excused every busy asker.
+
+A second reader (a model) printed that queue: it held 17 of its 36 KB. The reply was sent 2 s after the request's deadline, and a reply expires at its sender 1 s after that. The check now excuses only a reply that is sent over half a second after the deadline, and no busy asker. That seed passes. A queue that really fills would still fail the check, and none has been seen to.
+
+## The second reading of three other changes
+
+The same reader found these as strict as their promises, by reading alone.
+
+| Change | Why |
+|---|---|
+| `unsynced` counts an era from a state folder that was moved aside | Only for the boot that synced it, and no higher than it had |
+| `false flag` lets a machine abstain about its own worker | Only to its own askers, in an answer that is not reliable, while it is joined to no other |
+| The operator recovers on the latest founding | The manual leaves that choice to the operator. No seed now tries the other |

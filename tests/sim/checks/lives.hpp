@@ -63,7 +63,6 @@ struct Lifetime {
   Time called_at = 0;
   Time resumed_at = kLongAgo;      // Its last call after a `kLongPause` without one.
   Time lively_since = kEndOfTime;  // With no long pause, and not ended.
-  Time busy_until = 0;
   Time stopped_receiving_at = kEndOfTime;
   Time ended_at = kEndOfTime;
   // Its queue must wait so long after it has stopped reading, by what its program asked for.

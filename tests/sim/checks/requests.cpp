@@ -43,9 +43,10 @@ void Messages::answered(Lifetime& asker, const MessageId& id, const Result<Reply
   if (code != Errc::timed_out || timeline_.now() < request.expires_at - early)
     violate("reply", "{} ended as {} before its deadline", label(id), name(code));
   for (const SentMessage* reply : request.replies) {
-    // A busy asker takes no replies, so earlier ones can fill its queue.
+    // A reply expires at its sender a second after the deadline, and needs some of that to leave.
+    if (reply->sent_at - kSecond / 2 > request.expires_at) continue;
     if (due_reader(*reply) == &asker && asker.lively_since <= reply->sent_at &&
-        timeline_.now() - std::max(reply->sent_at, asker.busy_until) > kLongestWait)
+        timeline_.now() - reply->sent_at > kLongestWait)
       violate("held up", "{} never came for {}", label(reply->id), label(id));
   }
 }

@@ -83,7 +83,7 @@ void Program::be_busy(Time duration) {
   if (!working() || timeline_.now() < runs_from_) return;
   timeline_.trace("{} is busy for {:.3f}", life_->label(), seconds(duration));
   if (!endpoint().busy_for(Duration(duration), computer_.now())) violate("busy", "it was refused");
-  runs_from_ = life_->busy_until = busy_until_ = timeline_.now() + duration;
+  runs_from_ = busy_until_ = timeline_.now() + duration;
   wake_within(0);
 }
 
