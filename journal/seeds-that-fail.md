@@ -184,3 +184,7 @@ The same reader found these as strict as their promises, by reading alone.
 | `unsynced` counts an era from a state folder that was moved aside | Only for the boot that synced it, and no higher than it had |
 | `false flag` lets a machine abstain about its own worker | Only to its own askers, in an answer that is not reliable, while it is joined to no other |
 | The operator recovers on the latest founding | The manual leaves that choice to the operator. No seed now tries the other |
+
+## A worker that was never removed
+
+`--churn` seed 941502627 fails as `progress` on 194552ac and 1d088cd4, and the product is wrong. That is [a known issue](bugs/moved-worker-that-never-opens-stays.md).
