@@ -326,6 +326,62 @@ TEST_F(HeldUpMessages, OneThatWasReadDoesNotComeAgainIfARecoveryUndoesTheRetirem
   EXPECT_EQ(rig->receive(0).value().id, id);
 }
 
+// The stayer has a place for one contact, and keeps it by a message of its own that it has in hand.
+class FullPool : public HeldUpMessages {
+ protected:
+  MessageId fill_pool() {
+    computer(0).tuning.residents.most_contacts = 2;
+    restart_agent(0);
+    rig->run_for(3 * kSecond);
+    send(0, 0);
+    rig->run_for(kSecond);
+    return rig->receive(0).value().id;
+  }
+  void free_pool(const MessageId& held) {
+    confirm(held);
+    rig->run_for(5 * kSecond);
+  }
+};
+
+TEST_F(FullPool, ANextOwnerThatIsAheadOfTheRecordWaitsForAPlace) {
+  Guest job = join("job", 1);
+  submit(job);
+  confirm(rig->receive(0).value().id);
+  retire_and_forget(job);
+  const MessageId held = fill_pool();
+  computer(0).kill_agent();
+  const Guest heir = join("heir", 2);
+  rig->network.tamper = [](const Station&, std::vector<std::byte>& records) {
+    hide_records(Record::record_tidings, records);
+    hide_records(Record::record_word, records);
+  };
+  bring_back(0);
+  const MessageId id = submit(heir);
+  ASSERT_EQ(computer(0).in_force().worker("heir"), nullptr);
+  ASSERT_FALSE(rig->receive(0));
+  rig->network.tamper = nullptr;
+  free_pool(held);
+  const Result<Message> message = rig->receive(0);
+  ASSERT_TRUE(message);
+  EXPECT_EQ(message->id, id);
+  confirm(id);
+  EXPECT_EQ(told(heir), std::vector{Fate::delivered});
+}
+
+TEST_F(FullPool, ARetiredSendersMessageThatWasReadDoesNotComeAgain) {
+  Guest job = join("job", 1);
+  submit_unanswered(job);
+  job = move(job, 2);
+  retire_and_forget(job);
+  const MessageId held = fill_pool();
+  bring_back(1);
+  free_pool(held);
+  rig->run_for(10 * kSecond);
+  EXPECT_FALSE(rig->receive(0));
+  EXPECT_EQ(metrics(1).outcomes_not_delivered, 0U);
+  EXPECT_EQ(metrics(1).outcomes_unknown, 1U);
+}
+
 // The reader's run folder is the only trace of the retirement.
 class ForgottenRetirement : public HeldUpMessages {
  protected:

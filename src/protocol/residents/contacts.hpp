@@ -55,6 +55,10 @@ class Contacts {
   }
   [[nodiscard]] bool is_retired(WorkerId worker) const;
   [[nodiscard]] bool is_forgotten(WorkerId worker) const;
+  // Forgotten, and with no next owner to come. One could be ahead of this machine's record.
+  [[nodiscard]] bool is_shut_out(WorkerId worker) const {
+    return is_forgotten(worker) && context_.view.owner(worker).successors_first == 0;
+  }
   // Use this, and not the contact, unless the worker is known to have a place.
   [[nodiscard]] Accepted accepted_from(WorkerId worker) const;
 

@@ -39,11 +39,8 @@ Reception Port::reception(Binding binding) const {
 }
 
 bool Port::add_contact(WorkerId sender) {
-  // The id's next owner may be ahead of this machine's record.
-  const auto is_shut_out = [&] {
-    return contacts.is_forgotten(sender) && context_.view.owner(sender).successors_first == 0;
-  };
-  if (contacts.slot(sender) == 0 && (is_shut_out() || !contacts.add(sender))) return false;
+  if (contacts.slot(sender) == 0 && (contacts.is_shut_out(sender) || !contacts.add(sender)))
+    return false;
   mailbox.note_use();
   cover_slots(correspondents_, contacts);
   return true;

@@ -46,7 +46,7 @@ ChannelStatus Inbound::status_of(Port* receiver, ChannelName name, Binding bindi
     status.reception = receiver->reception(binding);
     return status;
   }
-  if (receiver->contacts.is_forgotten(name.sender)) return status;
+  if (receiver->contacts.is_shut_out(name.sender)) return status;
   const Accepted accepted = receiver->contacts.accepted_from(name.sender);
   const Contact& contact = receiver->mailbox.contact(name.sender);
   if (accepted.binding > binding) return status;
