@@ -63,6 +63,9 @@ void States::still_unsaved(const Lifetime& life, Stamp stamp, bool awaits_recove
   const auto bad_disks = std::ranges::count_if(
       site_.computers, [&](const Computer& one) { return health_.disk(one).since() > due; });
   if (bad_disks > (site_.computers.size() >= 5 ? 1 : 0)) return;
+  // Each must be admitted again, and a fleet need not bear the loss of more than two at once.
+  if (std::ranges::count_if(replaced_at_, [&](const auto& one) { return one.second > due; }) > 2)
+    return;
   violate("unsaved state", "{} published {} at {:.3f}, and it is not saved", life.label(), stamp,
           seconds(version.published_at));
 }

@@ -35,6 +35,8 @@ class States {
   void blocks_harmed(const Computer& computer, const CopyFile::Image& blocks);
   // The same, but only after its agent said that it was safe. Any number of those count as one.
   void disk_safely_emptied() { safely_emptied_at_ = timeline_.now(); }
+  // Its whole file of copies, under a running agent.
+  void file_replaced(const Computer& computer) { replaced_at_[computer.index()] = timeline_.now(); }
   // Between these, a clone counts as one lost disk, whatever else befalls it.
   void clone_made(const Computer& copy) { disks_lost_at_[copy.index()] = kEndOfTime; }
   void clone_ended(const Computer& copy) { disks_lost_at_[copy.index()] = timeline_.now(); }
@@ -99,6 +101,7 @@ class States {
   std::map<WorkerId, std::map<Stamp, Version>> versions_;
   std::map<std::size_t, Fetch> fetches_;       // By computer.
   std::map<std::size_t, Time> disks_lost_at_;  // By computer.
+  std::map<std::size_t, Time> replaced_at_;
   // By computer: the copies that a save takes there, from each time at which its agent read a file.
   std::map<std::size_t, std::map<Time, std::size_t>> copies_wanted_;
   Time safely_emptied_at_ = kLongAgo;

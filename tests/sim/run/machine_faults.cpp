@@ -295,6 +295,7 @@ void Faults::damage_copies() {
   timeline_.trace("the copies on c{} are damaged", computer.index());
   if (random_.one_in(3)) {
     cluster_.judge.states.blocks_harmed(computer, file.synced());
+    cluster_.judge.states.file_replaced(computer);
     file.replace(file.any_backup());
   } else {
     cluster_.judge.states.blocks_harmed(computer, {file.damage()});
