@@ -188,3 +188,27 @@ The same reader found these as strict as their promises, by reading alone.
 ## A worker that was never removed
 
 `--churn` seed 941502627 fails as `progress` on 194552ac and 1d088cd4, and the product is wrong. That is [a known issue](bugs/moved-worker-that-never-opens-stays.md).
+
+## Other seeds of 194552ac
+
+| Seeds | Failed as | Were |
+|---|---|---|
+| 941006387 | `two homes` | [The product's](bugs/fixed/file-moves-unrecorded-worker.md) |
+| 941002714 | `missed state` | The operator's. A lone machine was founded again, grew to two, and then got a backup of its first founding. Both records were at entry 10, and the operator recovered the older. The manual says to choose the history to keep, so it now takes the later founding |
+| 8810195 | `no progress` | The operator's. It recovered on a machine that its own record lacked, and ignored the refusal. It now tries one in service |
+| 941002643, 6330217 | `false flag` | The check's. A machine was cut off before it could ask when its workers were last heard, and [abstained](rules/unknown-is-not-never.md) in an answer that was not reliable |
+| 8810064 | `unsynced` | The check's. A state folder was moved aside without a reboot, and the next agent went on in the era that this boot had synced there |
+| 8850084 | `unsaved state` | The check's. All three machines had their files of copies replaced, nine times in 3 s, and each must then be admitted again. The check took those for sound disks. It now asks for no save within 3 s of more than two such losses |
+| 941000463, 941004499 | Over 300 s of CPU | Only large, with 156 and 150 machines, on a busy host. The first passes in 212 s, with a flat profile. The second passes in 331 s with the limit lifted. The limit is unchanged |
+
+Seeds 8810195 and 8810064 have `--machines` 1 and 2, and `--faults old_disk add_machine move_worker cut_pair`. Seed 6330217 has `--machines 3 --faults clone_machine step_clock power_loss isolate cut_pair pause_agent kill_agent`. All seven pass with the changes: 8850084 on 493999ea, and the others on 194552ac.
+
+## The second reading of three more
+
+By reading alone, none is looser than before.
+
+| Change | Why |
+|---|---|
+| Churn's workers publish again after a recovery | They do so on the same sign as `wait_for_copies`, and the time still counts from the first try |
+| Chaos recovers only for disks that are still lost | The new condition implies the old. A lost disk of a retired machine no longer counts, which could fail a sound run but pass no unsound one |
+| `clock` takes no ended boot for a clone | It only takes away excuses for time that was made up |
