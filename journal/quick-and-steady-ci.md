@@ -104,3 +104,9 @@ The program's tests all ran once with syncs of about 60 ms, and those of the run
 - Two tests of the coordinator wait to see a worker's newest version on three disks, while it publishes every 50 ms. With syncs of 60 ms that never holds.
 - Under TSan at a load of about 85, `fleet check` took over 60 s in `test_bounds`, though a plain build needs 0.2 s of user time. In `chaos.short` the hot reader fell behind again.
 - `Overloads.SendersOfTheLargestMessagesAllGetAShare`, whose check of shares is again made at the first 20 messages, saw 207 to 20 at a load of 60, in three times its usual time. It then passed 9 of 9 runs. By reading, a starved host makes a record take over 200 ms, and `SlowShare` lets a machine that stayed quick pass all that did not. That is not proven.
+
+## Requests that timed out in the upgrade test
+
+The first run of CI with requests in that test failed `calm_means_answered`: five requests were received, and timed out. A reader had been quiet for 1.5 s, and then answered 368 at once. Its count of sends rose by only 363, so `try_reply` had refused five for room, as it may. The recorder dropped those, and had already written them down as answered.
+
+It now waits up to 2 s for room. The rule and the load are unchanged. With `--machines 3 --request-one-in 2 --quiet-share 0.4` the old recorder broke the rule 189 times in 141,795, and the new one never in 140,088. The last release's recorder has the same fault, so the test builds it with today's file.

@@ -36,7 +36,9 @@ void RecordedWorker::answer_requests(unsigned reject_one_in) {
     note(RequestTaken{message->sender, position_of(message->id), intact ? 1U : 0U, asked,
                       static_cast<Micros>(message->waited / std::chrono::microseconds(1)),
                       answers ? 1U : 0U});
-    if (answers && as_event([&] { return worker_->try_reply(message->id, message->payload); }))
+    // A queueful of replies can fill the send buffer, and the record says that this one is made.
+    const Deadline room_by = Clock::now() + std::chrono::seconds(2);
+    if (answers && as_event([&] { return worker_->reply(message->id, message->payload, room_by); }))
       ++send_count_;
     std::ignore = answers ? worker_->confirm(message->id) : worker_->reject(message->id);
   }

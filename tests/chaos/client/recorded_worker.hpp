@@ -38,7 +38,7 @@ class RecordedWorker {
   // Without a deadline these do not wait.
   Result<MessageId> send(WorkerId peer, std::size_t bytes, std::optional<Deadline> deadline = {});
   Result<Message> receive(std::optional<Deadline> deadline = {});
-  // From now on `receive` leaves requests to `answer_requests`. None of these waits.
+  // From now on `receive` leaves requests to `answer_requests`. Only a reply waits, for room.
   void expect_requests() { from_ = From::ordinary; }
   void request(WorkerId peer, std::size_t bytes, Duration patience);
   void answer_requests(unsigned reject_one_in);
