@@ -70,8 +70,9 @@ Each row is one temporary change to the example, and one run.
 | Mutation | Cases that failed |
 |---|---|
 | A resent batch counts again | 8 of 24, and after the repair below all 24 |
-| Only the first that is resent to a shard since it opened counts again | 7 of 24, and then 22. The other two open no shard twice |
-| A shard forgets its totals as it opens | The same 22 |
+| Only the first that is resent to a shard since it opened counts again | 7 of 24, and now 2: still by luck. The example has no state but its table, so it could not do that and take the next batch |
+| A shard forgets its totals as it opens | 22. The other two open no shard twice |
+| A shard opens empty | All 3 that were run |
 | No `TakeOver` | All 3 that were run: a death, a pause, and a machine that was never heard |
 | The grace is an hour | The first two of those. A machine that was never heard gets no grace |
 | No grace | The deploy within it |
@@ -79,6 +80,7 @@ Each row is one temporary change to the example, and one run.
 | A gateway takes a body that was cut short | Its test |
 | A shard does not wait for its save | 1 of 11: the shard that was taken over unawares |
 
-- **Counting twice was caught only by luck**, if a fault struck between a save and its answer. The plain power loss of all missed both mutations. Now a source that is idle during the fault sends its last batch again afterwards.
+- **Counting twice was caught only by luck**, if a fault struck between a save and its answer. The plain power loss of all missed both mutations. Now a source that is idle during the fault afterwards sends its next batch, and then both again.
+- **The first repair was weaker than no repair** in three tests, as an independent tester (a model) showed. It resent the old batch first, which made good the loss of it, so a shard that opened empty passed. The rows from `TakeOver` down are of that version.
 - **One test failed by itself**, 11 times in 400 on a busy host. An aggregator's threads ran on after `SIGSTOP`, and saved parts of batches that the test took for unread. It now waits until the process has stopped: 0 in 400.
 - The last row is the weak one. These power losses drop no unsynced write, so a confirmation that comes too early is nearly always made good. `tests/chaos/failover` and the simulator check that rule, but not this program's keeping of it.

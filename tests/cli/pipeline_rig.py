@@ -151,11 +151,14 @@ class Rig:
     def write(self, source="source", first_key=0, count=1000):
         number = self.batches.get(source, 0) + 1
         body = b"".join(b"api.host%d:2|c\n" % (first_key + key) for key in range(count))
-        # As if its answer had been lost. Few faults strike just between a save and the answer.
+        post = f"/write?source={source}&batch={number}", body
+        assert self.insist(*post) == (200, "")
+        # Late copies, since few faults strike just between a save and the answer. Sent any sooner,
+        # the earlier one would make good its own loss.
         if source in self.last_posts and source not in FED:
-            assert self.insist(*self.last_posts[source]) == (200, "")
-        self.last_posts[source] = f"/write?source={source}&batch={number}", body
-        assert self.insist(*self.last_posts[source]) == (200, "")
+            for again in self.last_posts[source], post:
+                assert self.insist(*again) == (200, "")
+        self.last_posts[source] = post
         self.batches[source] = number
         self.sent.append(count)
 
