@@ -110,3 +110,5 @@ The program's tests all ran once with syncs of about 60 ms, and those of the run
 The first run of CI with requests in that test failed `calm_means_answered`: five requests were received, and timed out. A reader had been quiet for 1.5 s, and then answered 368 at once. Its count of sends rose by only 363, so `try_reply` had refused five for room, as it may. The recorder dropped those, and had already written them down as answered.
 
 It now waits up to 2 s for room. The rule and the load are unchanged. With `--machines 3 --request-one-in 2 --quiet-share 0.4` the old recorder broke the rule 189 times in 141,795, and the new one never in 140,088. The last release's recorder has the same fault, so the test builds it with today's file.
+
+A second reader (a model) found it as strict as the promise. A reply that still finds no room stays on record as answered, and so breaks the rule. Only a refusal for room, which the manual allows, no longer does. The chaos runs now make no call of `try_reply`. The variant `requests` passed with seeds 11060, 63101 and 63102.

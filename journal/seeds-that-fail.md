@@ -175,7 +175,7 @@ Seed 941005770 fails as `held up` on 194552ac, and the check was wrong. A reques
 
 A second reader (a model) printed that queue: it held 17 of its 36 KB. The reply was sent 2 s after the request's deadline, and a reply expires at its sender 1 s after that. The check now excuses only a reply that is sent over half a second after the deadline, and no busy asker. That seed passes. A queue that really fills would still fail the check, and none has been seen to.
 
-## The second reading of three other changes
+## The second reading of four other changes
 
 The same reader found these as strict as their promises, by reading alone.
 
@@ -184,6 +184,7 @@ The same reader found these as strict as their promises, by reading alone.
 | `unsynced` counts an era from a state folder that was moved aside | Only for the boot that synced it, and no higher than it had |
 | `false flag` lets a machine abstain about its own worker | Only to its own askers, in an answer that is not reliable, while it is joined to no other |
 | The operator recovers on the latest founding | The manual leaves that choice to the operator. No seed now tries the other |
+| `unsaved state` waits while files of copies are replaced | Only after three different disks were lost within 3 s, where the promise bears two |
 
 ## A worker that was never removed
 
