@@ -202,6 +202,8 @@ The same reader found these as strict as their promises, by reading alone.
 | 8850084 | `unsaved state` | The check's. All three machines had their files of copies replaced, nine times in 3 s, and each must then be admitted again. The check took those for sound disks. It now asks for no save within 3 s of more than two such losses |
 | 941000463, 941004499 | Over 300 s of CPU | Only large, with 156 and 150 machines, on a busy host. The first passes in 212 s, with a flat profile. The second passes in 331 s with the limit lifted. The limit is unchanged |
 
+A second reader (a model) found the change for 8850084 as strict as the promise, by reading.
+
 Seeds 8810195 and 8810064 have `--machines` 1 and 2, and `--faults old_disk add_machine move_worker cut_pair`. Seed 6330217 has `--machines 3 --faults clone_machine step_clock power_loss isolate cut_pair pause_agent kill_agent`. All seven pass with the changes: 8850084 on 493999ea, and the others on 194552ac.
 
 ## The second reading of three more
@@ -213,3 +215,7 @@ By reading alone, none is looser than before.
 | Churn's workers publish again after a recovery | They do so on the same sign as `wait_for_copies`, and the time still counts from the first try |
 | Chaos recovers only for disks that are still lost | The new condition implies the old. A lost disk of a retired machine no longer counts, which could fail a sound run but pass no unsound one |
 | `clock` takes no ended boot for a clone | It only takes away excuses for time that was made up |
+
+## Seeds of 44f64ac1
+
+Seed 952000073 fails as `watch`, with a `missed` that the check took for needless. The check was wrong. The watcher had been among 18 machines of 38 for 2.5 s, and eleven retirements then made those a majority. The check remembers such a time, but looked only when that machine asked, and it had not. It now also looks whenever a cut or a machine comes or goes. That seed then passes.

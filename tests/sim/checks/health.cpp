@@ -93,6 +93,8 @@ void Health::survey() {
       follow(joined_since_[a][b], component[a] != kAlone && component[a] == component[b]);
     }
   }
+  // A computer of a large fleet may ask nothing for as long as a cut lasts.
+  for (const Computer& one : site_.computers) note_if_outnumbered(one);
 }
 
 void Health::notice(const Computer& computer) {
