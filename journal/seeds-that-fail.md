@@ -218,4 +218,4 @@ By reading alone, none is looser than before.
 
 ## Seeds of 44f64ac1
 
-Seed 952000073 fails as `watch`, with a `missed` that the check took for needless. The check was wrong. The watcher had been among 18 machines of 38 for 2.5 s, and eleven retirements then made those a majority. The check remembers such a time, but looked only when that machine asked, and it had not. It now also looks whenever a cut or a machine comes or goes. That seed then passes.
+Seed 952000073 fails as `watch`, with a `missed` that the check took for needless. The check was wrong. The watcher had been among 18 machines of 38 for 2.5 s, and eleven retirements then made those a majority. The check remembers such a time, but looked only when that machine asked, and it had not. It now also looks whenever a cut or a machine comes or goes. That seed then passes. A second reader (a model) found that as strict, by reading: the condition is the same, comes from the simulated network, and excuses only a `missed` that was not needed.
