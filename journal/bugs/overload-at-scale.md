@@ -11,6 +11,13 @@
 
 None of these is shown to be mended.
 
+These were seen with 08c64f8c in [two recorded fault runs](../recorded-runs.md#on-500-again-with-ticks-and-without) on 500 two-core machines, a tenth of which lost 0.6 core or more to their hosts. They have no test.
+
+- Ten machines, with under 0.3 core idle, were still behind 32 s after the last kill. Their channels were held up for as long, until `close` gave up with `unknown`. No sampled message timed out once only workers were being hurt.
+- About 40 of their workers did not get their last version saved, and over 25 that had restarted never got a sure answer about their state.
+- One repeated question in 18 got a row that was over 5 s old, or of unknown age. No stated age was false.
+- Leaving out the ticks changed none of that.
+
 These were seen [on 125 real machines](../stand-in.md) of two cores. They have no test.
 
 - With 64 workers a machine, the stalest row was 9 s old, and 69 s under churn. Restarting a tenth of the agents made the p99 about a second, for two seconds.
@@ -32,4 +39,4 @@ These were seen on real machines with 0.3.0 or earlier, and have not been run th
 
 One cause that the simulator shows is [fixed](fixed/long-turns-fail-messages.md): turns that grew until an agent seemed paused. It is not shown that the real machines failed so, and none of those runs could be repeated.
 
-That limit began only after a long turn, so an agent that was given 18 times what it could do still failed messages. [Every turn's work on messages is now bounded](../bounded-turns.md), which mends that. Other work is not, and the runs above have not been repeated.
+That limit began only after a long turn, so an agent that was given 18 times what it could do still failed messages. [Every turn's work on messages is now bounded](../bounded-turns.md), which mends that. Other work is not, and of the runs above only the two with 08c64f8c came after it.
