@@ -219,3 +219,5 @@ By reading alone, none is looser than before.
 ## Seeds of 44f64ac1
 
 Seed 952000073 fails as `watch`, with a `missed` that the check took for needless. The check was wrong. The watcher had been among 18 machines of 38 for 2.5 s, and eleven retirements then made those a majority. The check remembers such a time, but looked only when that machine asked, and it had not. It now also looks whenever a cut or a machine comes or goes. That seed then passes. A second reader (a model) found that as strict, by reading: the condition is the same, comes from the simulated network, and excuses only a `missed` that was not needed.
+
+Seed 952004050 fails as `stale freshest`, with an `unheard_for` that is 1.2 s too long. The check was wrong. A message that had been on its way for 2.3 s brought its sender's newest event, and the manual adds that time. But another worker had learnt the event 5 ms earlier, as a neighbour's message arrived, so the check allowed only a question's 0.8 s. It now also allows the time of the subject's first own message with that event. That seed then passes.

@@ -229,6 +229,10 @@ void Lives::refresh(Lifetime& life) {
     life.row[q] = stamp;
     if (q == life.worker) continue;
     hearings_[q].last_spread_at = timeline_.now();
+    // Its agent dates an event by its worker's first message with it, even if that is overtaken.
+    if (Learning& last = learnings_[q];
+        stamp == last.stamp && accepted_on && !last.on_its_way && last.heard_after == kEndOfTime)
+      last.heard_after = timeline_.now() - time_on_way(life, q, *accepted_on);
     if (stamp <= learnings_[q].stamp) continue;
     learnings_[q] = {stamp, timeline_.now(), &life};
     if (accepted_on) {
