@@ -202,8 +202,6 @@ The same reader found these as strict as their promises, by reading alone.
 | 8850084 | `unsaved state` | The check's. All three machines had their files of copies replaced, nine times in 3 s, and each must then be admitted again. The check took those for sound disks. It now asks for no save within 3 s of more than two such losses |
 | 941000463, 941004499 | Over 300 s of CPU | Only large, with 156 and 150 machines, on a busy host. The first passes in 212 s, with a flat profile. The second passes in 331 s with the limit lifted. The limit is unchanged |
 
-A second reader (a model) found the change for 8850084 as strict as the promise, by reading.
-
 Seeds 8810195 and 8810064 have `--machines` 1 and 2, and `--faults old_disk add_machine move_worker cut_pair`. Seed 6330217 has `--machines 3 --faults clone_machine step_clock power_loss isolate cut_pair pause_agent kill_agent`. All seven pass with the changes: 8850084 on 493999ea, and the others on 194552ac.
 
 ## The second reading of three more
@@ -220,4 +218,4 @@ By reading alone, none is looser than before.
 
 Seed 952000073 fails as `watch`, with a `missed` that the check took for needless. The check was wrong. The watcher had been among 18 machines of 38 for 2.5 s, and eleven retirements then made those a majority. The check remembers such a time, but looked only when that machine asked, and it had not. It now also looks whenever a cut or a machine comes or goes. That seed then passes. A second reader (a model) found that as strict, by reading: the condition is the same, comes from the simulated network, and excuses only a `missed` that was not needed.
 
-Seed 952004050 fails as `stale freshest`, with an `unheard_for` that is 1.2 s too long. The check was wrong. A message that had been on its way for 2.3 s brought its sender's newest event, and the manual adds that time. But another worker had learnt the event 5 ms earlier, as a neighbour's message arrived, so the check allowed only a question's 0.8 s. It now also allows the time of the subject's first own message with that event. That seed then passes.
+Seed 952004050 fails as `stale freshest`, with an `unheard_for` that is 1.2 s too long. The check was wrong. A message that had been on its way for 2.3 s brought its sender's newest event, and the manual adds that time. But another worker had learnt the event 5 ms earlier, as a neighbour's message arrived, so the check allowed only a question's 0.8 s. It now also allows the time of the subject's first own message with that event. That seed then passes. The same second reader found that as strict as the manual: it counts one message, from its true departure, and excuses no age that is too short.
