@@ -198,6 +198,7 @@ Where a later page has superseded all or part of one, the second column names it
 | [Checking the fixes after 0127566e](checking-the-fixes.md) | |
 | [Checking what was added after 3cb2bf44](checking-the-growth.md) | |
 | [An independent check of logs](independent-check-of-logs.md) | |
+| [An independent check of 0.5.0](independent-check-0.5.0.md) | |
 | [The checks of release 0.5.0](release-0.5.0.md) | |
 | [Cases staged on the real programs for 0.5.0](staged-on-real-programs.md) | |
 | [What earlier releases changed](earlier-releases.md) | |
