@@ -325,5 +325,7 @@ TEST(LogsAtRandom, LoseNoSavedCommit) {
   EXPECT_GT(saves, 20 * count);
 }
 
+TEST(LogsAtRandom, SurviveAFillThatWakesAMachineNotYetMet) { Trial(66101040).run(); }
+
 }  // namespace
 }  // namespace hearsay::sim::logs_at_random_test
