@@ -26,6 +26,19 @@ All steps of the plan are in the source, but for a member that catches up before
 Keeping all state as logs was the cheapest way to reach recoveries, refoundings, reused ids and unclaimed copies. A stand-in turns each version into a head in its mailbox, so all faults and checks apply unchanged. Rings and desks have no part in it, and so have met no recovery in the simulator.
 The real 3cb2bf44 exits with 3 on a folder that has a head, with or without its record, and leaves `copies` and the pages as they were. That was tried by hand.
 
+### Fresh seeds on 44f64ac1
+
+| Sweep | From | Seeds | Failed |
+|---|---|---|---|
+| `LogsAtRandom`: 1.4 million saves, 16,000 resumes | 66100000 | 2,050 | One: [an agent crashed](bugs/fixed/fill-moves-table-of-peers.md) |
+| `--failover` | 663000000 | 530 | None |
+| `as_logs` | 662000000 | 275 | None |
+| `as_logs`, `--churn` | 665000000 | 165 | None |
+| `as_logs`, `--failover` | 664000000 | 385 | 193. **These two do not go together** |
+
+In 191 of those a read was `garbled`, because the stand-in wraps the heads of workers that already keep logs in a second log. With a line that skips those, 230 of the same seeds had no such read, and three failed as `unsaved state`.
+In those three, and the one other that had failed so, the counter's own disk lost pages, or failed a sync, while it was saving. A real writer has its ring for the sync, and is told of a loss. The stand-in has neither, and waits for ever. That is by reading the traces: it was not shown by mending the stand-in.
+
 ## What was asked for, and is not met
 
 | Asked | Stands |
