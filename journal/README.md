@@ -177,6 +177,7 @@ Where a later page has superseded all or part of one, the second column names it
 | [The stand-in: 8,000 workers on 125 real machines](stand-in.md) | [where-the-time-goes](where-the-time-goes.md) |
 | [A thousand one-core machines](thousand-machines.md) | |
 | [500 agents on one host](one-swamped-host.md) | |
+| [One host, at the release of 0.5.0](one-host-at-the-release.md) | |
 | [Trials on real machines](visits.md) | |
 | [Figures of 0.3.0, and of the builds before 3cb2bf44](earlier-figures.md) | [where-the-time-goes](where-the-time-goes.md) |
 | [What the fixes of 0.4.0 cost in speed](cost-of-the-fixes.md) | |
