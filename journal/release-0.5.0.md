@@ -2,6 +2,20 @@
 
 All ran on one shared host of 32 cores, whose load average was often above 100.
 
+## On 44f64ac1
+
+| Check | Result |
+|---|---|
+| 16 fuzzers, 60 s each, with ASan and UBSan | No finding. [Several run few inputs](#fuzzers) |
+| 364 [scripts of earlier bugs](#the-scripts-of-earlier-bugs) | 355 hold. Five are known issues, and four are outdated |
+| `make demo` in a fresh clone, with a warm compiler cache and its packages already installed | Passed |
+| `make package` there, which trains. Unpacked elsewhere, it runs `hearsay bench --whole-job` on three agents and six workers | 1,173 messages, none refused, failed or in violation |
+| The same job, installed from a clone of a local git URL that is then deleted | The same |
+| pip from that URL, and its wheel | Each exchanged a message. A wheel lacks the program, so it cannot run the job |
+| The upgrade from 3cb2bf44, and to a stand-in for the next release | Passed; **failed** by [a fault of the recorder](#the-upgrade). With that mended, each passed twice |
+
+The package was unpacked and not installed, so its scripts and its unit did not run.
+
 ## What earlier releases stored
 
 Each fixture in tests/cli/released was written by that release's own program. These tests had never been seen to fail, so each reader was broken in turn, in a scratch build.
@@ -29,13 +43,17 @@ tests/upgrade/run takes six agents under load from 3cb2bf44 one at a time, takes
 
 So its load had missed the largest change of level 8 on the wire, and now has requests. It still never starves an agent, so it does not show that credit waits for level 8. It restarts agents, and uses no standby.
 
+With requests it failed in CI, and again by hand: one of 36,034 was received and timed out. The recorder noted a request as answered, called `try_reply`, and ignored a refusal, here in a burst just after the asker's agent returned. The journals show that: the replier's count of sends lacks exactly one, within 34 µs of that request, and no other worker's lacks any. They do not have the refusal's code, or the reply's size. The recorder now waits for room, in the old release's build too. Only the first of the two upgrades had been run before requests were added to both.
+
 ## Fuzzers
 
 No target reached `page_ask`, `pages`, `pulling`, `wait_question` or `wait_answer`, which travel inside sessions. `pulls` now edits them there, and its 40 seeded inputs meet each between 22 and 289 times. It has found no bug. Its first form failed because it waited 1 s for an ask that an edit had swallowed, which an agent gives up after 32 s.
 
+A minute is little for the targets that simulate a fleet. `links`, `listeners`, `changes` and `pulls` ran 106 to 158 inputs each, and `mailbox`, `spill`, `copies` and `log_room` 345 to 809. The other eight ran from 3,142 to a million. Each went on from the corpus of a run of 20 s, which had found nothing either.
+
 ## The scripts of earlier bugs
 
-These are the testers' original scripts, which are kept outside the project. The eight that time load and threads were left out. An early pass ran on 194552ac, and found no regression.
+These are the testers' original scripts, which are kept outside the project. The eight that time load and threads were left out. They gave the same verdicts on 194552ac and on 44f64ac1, and show no regression.
 
 | Scripts | Hold | Do not |
 |---|---|---|
