@@ -219,3 +219,9 @@ By reading alone, none is looser than before.
 Seed 952000073 fails as `watch`, with a `missed` that the check took for needless. The check was wrong. The watcher had been among 18 machines of 38 for 2.5 s, and eleven retirements then made those a majority. The check remembers such a time, but looked only when that machine asked, and it had not. It now also looks whenever a cut or a machine comes or goes. That seed then passes. A second reader (a model) found that as strict, by reading: the condition is the same, comes from the simulated network, and excuses only a `missed` that was not needed.
 
 Seed 952004050 fails as `stale freshest`, with an `unheard_for` that is 1.2 s too long. The check was wrong. A message that had been on its way for 2.3 s brought its sender's newest event, and the manual adds that time. But another worker had learnt the event 5 ms earlier, as a neighbour's message arrived, so the check allowed only a question's 0.8 s. It now also allows the time of the subject's first own message with that event. That seed then passes. The same second reader found that as strict as the manual: it counts one message, from its true departure, and excuses no age that is too short.
+
+## The chaos run `one`, with seed 24578
+
+It failed `saving_goes_on` on 19884eab, and the driver was wrong. It had wiped the disk of a lone machine, which then [waits for `fleet recover`](bugs/small-file-denies-saved-state.md), and logged that. The driver followed only the advice for larger fleets, both before and after its count of disks was narrowed.
+
+It now recovers a lone machine too, if it took that disk, the machine is still not admitted, and the log advises it. That seed then passed, as did 1, 2 and 3, of which two needed the recovery. No rule changed.

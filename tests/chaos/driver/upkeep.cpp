@@ -34,7 +34,9 @@ bool Faults::recover_if_advised() {
   const auto has_advised = [&](const MachineEntry& machine) {
     std::ifstream file(fleet_.record() / ("agent-" + machine.name + ".log"));
     for (std::string line; std::getline(file, line);) {
-      if (line.find("most witnesses have empty disks") != std::string::npos) return true;
+      if (line.find("most witnesses have empty disks") != std::string::npos ||
+          line.find("cannot tell a first start from a lost disk") != std::string::npos)
+        return true;
     }
     return false;
   };
@@ -45,8 +47,9 @@ bool Faults::recover_if_advised() {
     return observer && (*observer)->status().metric("record_life_admitted") == 0;
   };
   const auto& machines = fleet_.fleet().machines;
-  const bool is_small = std::ranges::count(machines, false, &MachineEntry::retired) <= 3;
-  if (std::ranges::count_if(machines, is_still_lost) <= (is_small ? 1 : 2)) return false;
+  const auto in_service = std::ranges::count(machines, false, &MachineEntry::retired);
+  const int bearable = in_service == 1 ? 0 : in_service <= 3 ? 1 : 2;
+  if (std::ranges::count_if(machines, is_still_lost) <= bearable) return false;
   const auto adviser = std::ranges::find_if(machines, has_advised);
   if (adviser == machines.end()) return false;
   log("recover on " + adviser->name);
