@@ -15,6 +15,7 @@ All ran on one shared host of 32 cores, whose load average was often above 100.
 | The upgrade from 3cb2bf44, and to a stand-in for the next release | Passed; **failed** by [a fault of the recorder](#the-upgrade). With that mended, each passed twice |
 
 The package was unpacked and not installed, so its scripts and its unit did not run.
+After the fix 5de13b75, only six fuzzers ran again, for 60 s each with no finding: `links`, `listeners`, `changes`, `pulls`, `log_room` and `copies`.
 
 ## What earlier releases stored
 
