@@ -225,3 +225,12 @@ Seed 952004050 fails as `stale freshest`, with an `unheard_for` that is 1.2 s to
 It failed `saving_goes_on` on 19884eab, and the driver was wrong. It had wiped the disk of a lone machine, which then [waits for `fleet recover`](bugs/small-file-denies-saved-state.md), and logged that. The driver followed only the advice for larger fleets, both before and after its count of disks was narrowed.
 
 It now recovers a lone machine too, if it took that disk, the machine is still not admitted, and the log advises it. That seed then passed, as did 1, 2 and 3, of which two needed the recovery. No rule changed.
+
+## Three seeds of 44f64ac1 that were too slow
+
+None gave a wrong answer. No bound was changed, so they still fail.
+
+| Seeds | Failed as | Were |
+|---|---|---|
+| 952005491, 952006766 | `no progress`, `held up` | [Large values that crawl](bugs/large-values-crawl-in-simulated-grid.md). Not traced to a cause |
+| 952005626 | `no progress` | A fleet of 71 was founded 0.9 s after the heal, with a backlog of files that retire 19 machines. It decided an entry every 0.14 s without a stall, and was done after 5.2 s, where 5 are allowed. With more time the seed passes. Seed 930009216 was alike |
