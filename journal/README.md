@@ -18,7 +18,8 @@ Where a later page has superseded all or part of one, the second column names it
 | [The target: a fleet that never holds still, on machines as they come](targets.md) | |
 | [Where the time goes at 3cb2bf44](where-the-time-goes.md) | [where-the-time-goes-with-credit](where-the-time-goes-with-credit.md) |
 | [Where the time goes, with credit and rounds](where-the-time-goes-with-credit.md) | [where-the-time-goes-trained](where-the-time-goes-trained.md) |
-| [Where the time goes, with the zone and the grid](where-the-time-goes-trained.md) | |
+| [Where the time goes, with the zone and the grid](where-the-time-goes-trained.md) | [where-the-time-goes-at-the-release](where-the-time-goes-at-the-release.md) |
+| [Where the time goes at the release](where-the-time-goes-at-the-release.md) | |
 | [The recorded run on real machines](recorded-runs.md) | |
 | [Prior art: what each scheme assumes](prior-art.md) | |
 | [One agent a machine, and where a message's state lives](agent-or-sockets.md) | |

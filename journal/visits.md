@@ -202,3 +202,5 @@ On 66 machines:
 4. How does it compare with ZeroMQ and NATS, at the job's load and at an eighth of it?
 5. Do dense machines meet their row in every run?
 6. Does a large log survive a real power loss, and how fast is it read elsewhere?
+
+[The table](where-the-time-goes-at-the-release.md) and [the recorded runs](recorded-runs.md) have the answers. The three visits cost 590 core-hours.

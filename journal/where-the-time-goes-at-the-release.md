@@ -51,7 +51,17 @@ Medians of the calm runs, against the mean of the forwarder's two. No machine ke
 | The highest load with no refusal | Under 1 | Under 1 | About 1 | 2 | Missed |
 | The agent's and workers' µs a message | 33.4 | 30.6, or 0.92 | 0.93 | 0.85 | Missed |
 | The whole machine's | 48.4 | 47.5, or 0.98 | 0.98 | 0.95 | Missed |
-ROWS66
+| Dense, on 65 machines: p99, ms | 510, 8,157, infinite | 222, 490, 1,147 | 5,436, 217, 141 | 500 | Two runs of three |
+| Dense: messages with no outcome | 0, 0, 666,454 | None | None | None | Met |
+
+[On one host](one-host-at-the-release.md):
+
+| | 3cb2bf44 | Now | Must | |
+|---|---|---|---|---|
+| A starved machine's goodput at ten times its capacity, against that | About 0 | 1.0 to 1.2; 0.5 to 1.0 with a hot reader, long stalls or 40 machines | 1 | Met only in the plain case |
+| Its recovery, against what its backlog needs | 1.2 to 3.6 | 1.1 to 2.1 | 2 | Met in ten runs of eleven |
+| One agent of 32 workers among 8,000 ids: busy, % | 66 to 70 | 60 to 62 | 50 | Missed |
+| One machine is no worse: p99 of 128 workers at 27,000 a second, ms | 6 to 12 | 8 to 621 | No worse | **Missed** |
 
 The rest is from the last calm run, whose p99 was 224 ms.
 
@@ -104,3 +114,35 @@ The last five lost 51 to 67% of their CPU. **The work on speed stops here**, for
 3. **The grid alone misses the p99.** The bare forwarder on it has 2.1 times the limit, and Hearsay 1.5 times that. [Fewer hops cost more than they gain](where-the-time-goes-trained.md#why-the-last-were-last-and-what-stands-in-the-way) where the tunnel takes as much CPU as the agent.
 4. **Churn, a zone's return and an upgrade each add work**, a tenth to a sixth on average, which those same machines do not have. Their refusals were not traced further. Standbys do not make a third at a time painless: 1.7 million messages were resent in 20 s.
 5. **The default memory still serves 7,984 workers worse than 512 MiB does.** [The new plan](room-to-fall-behind.md) cut the missed bases from 72,000 to 270 and 0. But about 190,000 messages were resent in each run, against 416,000 before and none in 512 MiB, and a message cost 40 to 41 µs against 38.5. Which pool is short was not traced. On these hosts 512 MiB refused sends too.
+
+## On 65 machines
+
+520 workers with `--pattern peers --warmup 5 --seconds 10`, three rounds in turn. Only Hearsay has TLS, knowledge and outcomes. Nothing was refused or lost. The median machine lost 0.5 core under ZeroMQ's heavier load and 0.35 under NATS's, against 0.05 otherwise, so the hosts probably throttle a machine that is nearly full.
+
+| A second | | p50, ms | p99 | The machine's CPU a message, µs |
+|---|---|---|---|---|
+| 2,000 | **Now** | 7.3, 7.3, 6.3 | 31, 19, 15 | 44, 46, 47 |
+| | 3cb2bf44 | 7.4, 7.6, 7.8 | 34, 35, 29 | 45, 45, 45 |
+| | ZeroMQ 4.3.4 | 34, 34, 33 | 1,152, 196, 179 | 83, 83, 83 |
+| | NATS 2.9 | 41, 43, 42 | 383, 292, 346 | 93, 92, 92 |
+| 250 | **Now** | 6.6, 5.9, 5.9 | 35, 33, 19 | 343, 349, 364 |
+| | 3cb2bf44 | 7.0, 5.3, 6.3 | 29, 17, 26 | 378, 457, 371 |
+| | ZeroMQ | 1.8, 1.7, 1.8 | 43, 27, 26 | 489, 500, 505 |
+| | NATS | 2.1, 2.1, 2.1 | 32, 31, 84 | 547, 553, 548 |
+
+At the job's load the p99 is a tenth of the better peer's, where the aim was half. At 250 a second its median is 1.2 times ZeroMQ's, within the aim of 1.25 but well within the noise too. The typical message there takes three times as long as either peer's.
+
+The dense fleet had 128 workers a machine at 125 a second, in 4 GiB. It started in 9.3, 2.5 and 3.3 s, against 16, 20 and 30 for 3cb2bf44. In its worst run, two machines had lost a core, and 92% of polls were usable.
+
+## A log on four machines
+
+One run of `hearsay log` with 256 MiB in 264,858 records. Every read was compared with what was written, and was right.
+
+| | s |
+|---|---|
+| Appended and saved | 6.0 |
+| Read where it is kept | 1.5 to 1.6 |
+| Read over the network, where plain TCP took 1.5 | 2.5 |
+| Read after its machine's power loss and a forced move | 1.9 |
+| The heir opens, commits and is saved | 0.035 |
+| Read on each, after a power loss of all that dropped unsynced writes | 0.8 to 2.1 |
