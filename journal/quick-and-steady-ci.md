@@ -112,3 +112,14 @@ The first run of CI with requests in that test failed `calm_means_answered`: fiv
 It now waits up to 2 s for room. The rule and the load are unchanged. With `--machines 3 --request-one-in 2 --quiet-share 0.4` the old recorder broke the rule 189 times in 141,795, and the new one never in 140,088. The last release's recorder has the same fault, so the test builds it with today's file.
 
 A second reader (a model) found it as strict as the promise. A reply that still finds no room stays on record as answered, and so breaks the rule. Only a refusal for room, which the manual allows, no longer does. The chaos runs now make no call of `try_reply`. The variant `requests` passed with seeds 11060, 63101 and 63102.
+
+## Why it takes 31 minutes, and not 20
+
+These are of 08c64f8c on 32 cores, with a compiler cache that was warm for most files, and other work on the host.
+
+| Busy halves | ASan | Tests | Lint | Installs | Trained | Other systems | TSan, upgrade |
+|---|---|---|---|---|---|---|---|
+| Seconds of CPU | 9,276 | 6,924 | 5,155 | 3,154 | 2,789 | 1,956 | 1,022 |
+
+That is 30,276 s, or 16 minutes with every core busy, and it took 19. The quiet halves keep real time, and took 12 more, of which the three runs of the tests of real processes are nearly all: 195 s plain, 322 under ASan and 197 under TSan.
+Twenty minutes needs either the two kinds side by side, which is what used to fail tests by chance, or fewer checks. Neither was taken.

@@ -1,7 +1,7 @@
 # The recorded run on real machines
 
 `hearsay-chaos host` ran on two-core machines with eight recorders each, at 2,000 messages a second and its default of one tick in 1,000 sends. [The script](measured/recorded-host.sh), tidied since, is one machine's part. Each machine killed a worker or its agent every 40 s on average.
-Two machines lost their disks, one was paused for 7 s, a third of them was cut off, and that third was then off for 7 s. The last 27 s were judged as sound, and the last 8 as calm. **No run passed.**
+Two machines lost their disks, one was paused for 7 s, a third of them was cut off, and that third was then off for 7 s. The last 27 s were judged as sound, and the last 8 as calm. **Only the run on seven passed.**
 
 | Machines | Build | Million sent | Rules broken |
 |---|---|---|---|
@@ -10,6 +10,8 @@ Two machines lost their disks, one was paused for 7 s, a third of them was cut o
 | 500 | d27613da, a trained agent | 858 | Five, below |
 | 500 | 08c64f8c, a trained agent | 952 | Six, [further below](#on-500-again-with-ticks-and-without) |
 | 500, with no ticks | The same | 948 | The same six |
+| 66 | The same | 132 | `healthy_channels_move`, 57 times of 6,373. The five examples that were kept are holds of 1.1 to 1.2 s, at one machine that had lost 1.3 cores. No send was refused |
+| 7, to rehearse | 194552ac, untrained | 14 | None |
 
 The power losses dropped unsynced writes, and the cut was made one way and then both. Only in the first run on 500 were the third's processes merely killed, with one cut.
 

@@ -115,6 +115,13 @@ The last five lost 51 to 67% of their CPU. **The work on speed stops here**, for
 4. **Churn, a zone's return and an upgrade each add work**, a tenth to a sixth on average, which those same machines do not have. Their refusals were not traced further. Standbys do not make a third at a time painless: 1.7 million messages were resent in 20 s.
 5. **The default memory still serves 7,984 workers worse than 512 MiB does.** [The new plan](room-to-fall-behind.md) cut the missed bases from 72,000 to 270 and 0. But about 190,000 messages were resent in each run, against 416,000 before and none in 512 MiB, and a message cost 40 to 41 µs against 38.5. Which pool is short was not traced. On these hosts 512 MiB refused sends too.
 
+## Planned for the message path, and not done
+
+- Planted bugs still match source text.
+- The path did not end with fewer lines: src/protocol has 53,300, against 46,000 at 3cb2bf44. [Two limiters stay](a-saturated-agent.md#two-limiters), since they pay.
+- A stall of 3 to 5 s still refuses sends at the job's load.
+- A change of the grid's shape at 512 machines, and a fleet that doubles, have not run on real machines.
+
 ## On 65 machines
 
 520 workers with `--pattern peers --warmup 5 --seconds 10`, three rounds in turn. Only Hearsay has TLS, knowledge and outcomes. Nothing was refused or lost. The median machine lost 0.5 core under ZeroMQ's heavier load and 0.35 under NATS's, against 0.05 otherwise, so the hosts probably throttle a machine that is nearly full.
