@@ -234,3 +234,7 @@ None gave a wrong answer. No bound was changed, so they still fail.
 |---|---|---|
 | 952005491, 952006766 | `no progress`, `held up` | [Large values that crawl](bugs/large-values-crawl-in-simulated-grid.md). Not traced to a cause |
 | 952005626 | `no progress` | A fleet of 71 was founded 0.9 s after the heal, with a backlog of files that retire 19 machines. It decided an entry every 0.14 s without a stall, and was done after 5.2 s, where 5 are allowed. With more time the seed passes. Seed 930009216 was alike |
+
+## An original whose agent was down
+
+`--churn` seed 952501738 fails as `incarnation` on 44f64ac1, and still does. No number was used twice. A clone started a worker while the original had no agent, and the original's next agent granted a lower number 1 ms before it learnt of that. It is [the known limit of a restart that needs no witness](bugs/original-starts-below-its-clone.md), which the manual stated only for a partition, and now states for this too. The check is unchanged, and excuses only a cut.

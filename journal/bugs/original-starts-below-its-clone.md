@@ -1,4 +1,4 @@
-# A machine that runs on behind a cut restarts a worker below its clone's numbers
+# A machine that runs on behind a cut, or without its agent, restarts a worker below its clone's numbers
 
 - Rank: 1
 - State: impossible
@@ -10,6 +10,8 @@
 ## How it showed, and its cause
 
 A clone reserves a later era from the witnesses. The original, which hears none of them, goes on drawing from its own.
+
+It needs no cut if the original's agent was down while the clone ran. The next agent of that boot grants a waiting start before it has heard anybody, since it cannot tell that it is not cut off. With `--churn` seed 952501738 it learnt of the clone 1 ms later, which evicted that worker before it had done anything. To wait for a neighbour first would close that moment, at the price of a slower start behind a cut. That was not tried.
 
 ## Why no fix exists
 
