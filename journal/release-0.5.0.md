@@ -1,11 +1,15 @@
 # The checks of release 0.5.0
 
-All ran on one shared host of 32 cores, whose load average was often above 100.
+These ran on one shared host of 32 cores, whose load average was often above 100. [The table](where-the-time-goes-at-the-release.md) and [the recorded runs](recorded-runs.md) have the real machines, and [two](independent-check-0.5.0.md) [pages](independent-check-of-logs.md) the independent checks.
+
+**They were not all of one commit.** Real machines ran 08c64f8c. The checks below ran 44f64ac1, which adds one small fix, for a column's next owner. The release adds one more, for a use after free.
 
 ## On 44f64ac1
 
 | Check | Result |
 |---|---|
+| 20,000 fresh seeds from 952000001, and 5,000 of `--churn` from 952500001 | **Eleven [failed](seeds-that-fail.md#seeds-of-44f64ac1).** Two were the checks' faults, and now pass. Three were too slow, one ran out of CPU, two are known issues, one has a spare `missed`, and two are not traced |
+| `make chaos` with seed 24578, on 19884eab | 36 of 37 variants passed. `one` [failed by the driver's fault](seeds-that-fail.md#the-chaos-run-one-with-seed-24578), and passes since |
 | 16 fuzzers, 60 s each, with ASan and UBSan | No finding. [Several run few inputs](#fuzzers) |
 | 364 [scripts of earlier bugs](#the-scripts-of-earlier-bugs) | 355 hold. Five are known issues, and four are outdated |
 | `make demo` in a fresh clone, with a warm compiler cache and its packages already installed | Passed |

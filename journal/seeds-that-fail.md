@@ -237,4 +237,18 @@ None gave a wrong answer. No bound was changed, so they still fail.
 
 ## An original whose agent was down
 
-`--churn` seed 952501738 fails as `incarnation` on 44f64ac1, and still does. No number was used twice. A clone started a worker while the original had no agent, and the original's next agent granted a lower number 1 ms before it learnt of that. It is [the known limit of a restart that needs no witness](bugs/original-starts-below-its-clone.md), which the manual stated only for a partition, and now states for this too. The check is unchanged, and excuses only a cut.
+`--churn` seed 952501738 fails as `incarnation` on 44f64ac1, and still does. No number was used twice. A clone started a worker while the original had no agent, and the original's next agent granted a lower number 1 ms before it learnt of that. It is [the known limit of a restart that needs no witness](bugs/original-starts-below-its-clone.md), which the manual excepts only for a partition. The known issue now names this case too. The manual's exception and the check are as narrow as before.
+
+## The last seeds of 44f64ac1
+
+All of these still fail, and no check was changed for them.
+
+| Seed | Fails as | Is |
+|---|---|---|
+| 952013147 | `watch` | The product's. A machine rebooted just as it was retired, and some watches were told `missed` twice for that one boot, probably since the retirement clears the note of its last boot. A spare `missed` only makes a watcher ask again. It fails no other check |
+| 952013351 | `false flag` | The product's. Just after the heal, a machine listed its own workers' state as `machine_unheard` for a moment, in a reliable answer. By its signs that is [the second recall](bugs/second-recall-looks-unheard.md). It fails no other check |
+| 952017734 | Over 300 s of CPU | A fleet of 153 machines, like the two that were only large. It was not run to its end |
+| 952019847 | `cause` | **Not traced.** A worker that had never started was called `machine_unheard`, though its machine was heard, while too few witnesses were in reach |
+| 952019999 | `clock` | **Not traced.** An agent was unsure of a time, among clones and stepped clocks, though no wall clock had gained |
+
+A model that wrote none of them read the newest forms of `held up`, of `memory_bound` and of the lone machine's recovery. By reading, each is as strict as its promise.
