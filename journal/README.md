@@ -191,7 +191,8 @@ Where a later page has superseded all or part of one, the second column names it
 | [Bugs found by the simulator](bugs-found-by-the-simulator.md) | |
 | [Simulator seeds that failed in long sweeps](seeds-that-fail.md) | |
 | [Quick and steady CI](quick-and-steady-ci.md) | |
-| [What the brief and the documents promise](PROMISES-0127566e.md) | |
+| [What the brief and the documents promised at commit 0b717b7d](PROMISES-0b717b7d.md) | |
+| [What the brief and the documents promised at commit 0127566e](PROMISES-0127566e.md) | [PROMISES-0b717b7d](PROMISES-0b717b7d.md) |
 | [What the brief and the documents promised at commit 3758520](PROMISES.md) | [PROMISES-0127566e](PROMISES-0127566e.md) |
 | [The contradictions of 0.3.0](contradictions.md) | |
 | [What was already admitted at 0.3.0](known-at-0.3.0.md) | [leads](leads.md) |

@@ -1,6 +1,6 @@
 # A lone machine opens no worker after a reboot, once a second machine has been added but not yet started
 
-- Rank: 3
+- Rank: 2
 - State: impossible
 - Found by: an independent tester (a model), whose part was the core
 - Promises: R2, R3

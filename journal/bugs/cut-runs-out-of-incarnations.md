@@ -1,6 +1,6 @@
 # A worker on a cut-off machine cannot start again after 11,000 to 16,000 starts
 
-- Rank: 3
+- Rank: 2
 - State: impossible
 - Found by: an independent tester (a model), leads2
 - Promises: N11, U11

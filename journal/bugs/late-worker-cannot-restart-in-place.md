@@ -1,6 +1,6 @@
 # After a power loss with one witness absent, a worker with 1,023 moves cannot restart in place
 
-- Rank: 3
+- Rank: 2
 - State: given up
 - Found by: an independent tester (a model), whose part was the core
 - Promises: R2, R6

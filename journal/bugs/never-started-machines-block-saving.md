@@ -1,6 +1,6 @@
 # Three started machines of a new fleet of five can save nothing, though the manual leaves never-started machines out
 
-- Rank: 3
+- Rank: 2
 - State: impossible
 - Found by: an independent tester (a model), state
 - Promises: S29

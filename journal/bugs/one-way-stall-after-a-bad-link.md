@@ -1,6 +1,6 @@
 # Seconds after a bad link mended, one machine's messages to another stood still for 3.5 s or more
 
-- Rank: 3
+- Rank: 2
 - State: open
 - Found by: an independent tester (a model), in [the check of 0.5.0](../independent-check-0.5.0.md)
 - Promises: that all is normal again after an overload, and that asked rows keep up

@@ -1,6 +1,6 @@
 # On waking from a hypervisor's pause, expired messages are handed over and reliable answers are wrong, for up to 0.3 s until a neighbour is heard
 
-- Rank: 2
+- Rank: 1
 - State: impossible
 - Found by: an independent tester (a model), known bugs
 - Promises: see below

@@ -1,6 +1,6 @@
 # A machine that is short of CPU can list a healthy machine's workers as `machine_unheard`, without doubting its answer
 
-- Rank: 3
+- Rank: 1
 - State: open
 - Found by: the project's own runs on real machines
 - Promises: the causes of silence; a fault holds up only its own channels

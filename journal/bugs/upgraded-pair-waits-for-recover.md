@@ -1,6 +1,6 @@
 # After the changelog's steps, a preview fleet of one listed and one joined machine does not serve until `fleet recover`
 
-- Rank: 3
+- Rank: 2
 - State: impossible
 - Found by: an independent tester (a model), whose part was joins, leaves and edits
 - Promises: see below

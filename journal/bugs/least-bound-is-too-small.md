@@ -1,0 +1,22 @@
+# The least `agent_memory` that `fleet check` gives for requests is too small
+
+- Rank: 2
+- State: open
+- Found by: an independent tester (a model)
+- Test: none yet
+- Cost: none
+
+## How it shows
+
+Plain use. operations.md, Sizing: "`hearsay fleet check` says the least bounds for a fleet".
+
+Steps: take the `agent_memory` that `fleet check` gives under WITH URGENT MESSAGES AND REQUESTS for 24 x 27, and leave the other
+settings at their defaults. An urgent send then fails with `bad_config`, and `fleet check` says that the least is 3 MiB more,
+right under a table that still gives the first figure.
+
+## Cause
+
+Cause (read): `least_bounds` in memory_plan.cpp computes both figures with `worker_memory` at its least too, but the agent's cost
+rises with `worker_memory`. `check_side_tracks` and `plan_memory` use the file's own.
+
+CONTROL=1 adds 8 MiB.

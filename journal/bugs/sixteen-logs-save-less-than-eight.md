@@ -1,0 +1,18 @@
+# Sixteen logs on a machine save far less in all than eight
+
+- Rank: 2
+- State: open
+- Found by: an independent tester (a model)
+- Test: none yet
+- Cost: none
+
+## How it shows
+
+Expected: a save costs only what was appended (J2), and a default machine holds 40 workers.
+On one machine 8 workers, and then on another 16, commit 16 MB a second in all, each waiting for its saves. The disks are in memory.
+The bar is that the 16 get half as much saved as the 8. CONTROL=1 has 8 both times.
+
+## Cause
+
+Cause (read): from 14 workers share_out_heap (memory_plan.cpp) has little to spare for the store, so Store::lendable_bytes and
+LogStore::stretch_pages collapse, and pages move a few at a time. Idle workers do the same, and nothing is logged.
