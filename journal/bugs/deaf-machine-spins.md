@@ -1,0 +1,13 @@
+# A machine that hears nobody and has full lanes can spin
+
+- Rank: 2
+- State: open
+- Found by: an independent reader (a model), who gathered it from the journal and did not run it
+- Test: none
+- Cost: none
+
+## How it shows
+
+A deaf machine with full lanes sets a timer microseconds ahead each turn.
+
+Sources: [leads](../leads.md); seeds 5100046, 5100249 on a lost tree; both pass now.

@@ -1,0 +1,13 @@
+# Between two foundings at level 7, an old file can retire a joined namesake and delete its state
+
+- Rank: 1
+- State: open
+- Found by: an independent reader (a model), who gathered it from the journal and did not run it
+- Test: none
+- Cost: none
+
+## How it shows
+
+Only if both foundings were at level 7: in one of 1,024, an old file still retires a joined namesake and deletes its state.
+
+Sources: [one-founding-in-1024-has-namesakes](fixed/one-founding-in-1024-has-namesakes.md), "Cost".

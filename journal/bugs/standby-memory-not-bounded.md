@@ -1,0 +1,13 @@
+# A standby's memory is not bounded, and a joined one rewrites the fleet file before it is ready
+
+- Rank: 3
+- State: open
+- Found by: an independent reader (a model), who gathered it from the journal and did not run it
+- Test: none
+- Cost: none
+
+## How it shows
+
+A standby's memory is checked once, not bounded; a joined standby rewrites the fleet file before it is ready.
+
+Sources: [standby](../standby.md).

@@ -1,0 +1,13 @@
+# With `joinable`, the rebooted survivor of three may not start after both write-offs
+
+- Rank: 2
+- State: open
+- Found by: an independent reader (a model), who gathered it from the journal and did not run it
+- Test: none
+- Cost: none
+
+## How it shows
+
+With `joinable`, a rebooted survivor of three had not started 20 s after both write-offs.
+
+Sources: [leads](../leads.md).
