@@ -31,6 +31,7 @@ class Judge {
         asker_id_(asker != nullptr ? asker->id() : kMaxWorkers),
         now_(now),
         as_of_(view.header->pulse.load().as_of(now)),
+        evidence_(view.evidence(view.header->pulse.load())),
         threshold_(view.header->silence_threshold.load(std::memory_order_relaxed)),
         columns_(view.column_count()),
         machines_behind_(view.header->machines_behind.load(std::memory_order_relaxed)) {}
@@ -76,6 +77,7 @@ class Judge {
     require(!field_.empty() || view_.transit(machine_of(q)) < kHeardWithin ||
                 !is_running(q, view_.vitals(q).running.load()),
             Doubt::awaited);
+    require(!field_.empty() || !has_outlived_canvass(q), Doubt::awaited);
     if (generation != nullptr && !field_.empty()) {
       rank(generation->incarnation);
       if (asker_ != nullptr) asker_->learn(q, out.holders[0].stamp);
@@ -112,7 +114,15 @@ class Judge {
     // The record can be far ahead of word that it has ended.
     if (vitals.running.load() != incarnation || view_.is_bygone(p, incarnation)) return false;
     const Time silence = as_of_ - view_.alive_at(p);
-    return silence < threshold_ || silence - view_.transit(vitals.machine.load()) < threshold_;
+    if (silence < threshold_ || silence - view_.transit(vitals.machine.load()) < threshold_)
+      return true;
+    require(evidence_.confirms_silence(view_.life(p), now_, threshold_), Doubt::awaited);
+    return false;
+  }
+  // Its machine would have told of a first holder, but is unheard, and it has run since the canvass.
+  [[nodiscard]] bool has_outlived_canvass(WorkerId q) const {
+    return now_ - view_.reported_at(q) - view_.transit(machine_of(q)) >= kHeardWithin &&
+           standings_.canvass.at < view_.alive_at(q);
   }
   // About when that incarnation ended or fell silent. `kLongAgo` if it runs, or has had several
   // successors, since only the last end is on record.
@@ -352,6 +362,7 @@ class Judge {
   Time now_;
   bool is_unchecked_ = view_.unchecked_for(now_) != 0;
   Time as_of_;
+  Evidence evidence_;
   Time threshold_;
   std::size_t columns_;
   std::uint32_t machines_behind_;

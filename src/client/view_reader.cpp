@@ -108,6 +108,11 @@ Coverage coverage_of(const Pulse& pulse, Time now) {
           .doubt = pulse.doubt(now)};
 }
 
+// A lesser side has a better reason, for as long as it is one.
+void await_word_unless(Coverage& coverage, bool has_come) {
+  rely_only_if(coverage, has_come, coverage.reliable ? Doubt::awaited : coverage.doubt);
+}
+
 // The cause with which to list a worker whose state is not known to have been heard within the
 // threshold. Nothing while its agent, which is heard, has yet to say that it was not. Once that
 // agent is unheard, the worker or a successor may have been sending, and the cause says so, unless
@@ -164,7 +169,11 @@ Claim ViewReader::knows_publicly(WorkerId p, WorkerId q, Time now) const {
 }
 
 Coverage ViewReader::coverage(Time now) const {
-  return coverage_of(view_.header->pulse.load(), now);
+  const Pulse pulse = view_.header->pulse.load();
+  Coverage coverage = coverage_of(pulse, now);
+  const Time threshold = view_.header->silence_threshold.load(std::memory_order_relaxed);
+  await_word_unless(coverage, view_.evidence(pulse).covers(now, threshold));
+  return coverage;
 }
 
 [[gnu::flatten]] Silent ViewReader::silent(Duration threshold, Silence kind, Time now) const {
@@ -172,6 +181,8 @@ Coverage ViewReader::coverage(Time now) const {
   const Pulse pulse = view_.header->pulse.load();
   Silent answer{.workers = {}, .coverage = coverage_of(pulse, now)};
   const Time as_of = pulse.as_of(now);
+  const Evidence evidence = view_.evidence(pulse);
+  bool is_confirmed = true;
   // A worker that has shown no life since may be past the threshold by time that was never counted.
   // One that runs is given the time to show it.
   const Time unsure_before = std::min(view_.header->unsure_before.load(), now - kHeardWithin);
@@ -207,9 +218,12 @@ Coverage ViewReader::coverage(Time now) const {
     answer.workers.push_back(entry);
     rely_only_if(answer.coverage, !may_be_listed_for_distance(life, kind, *cause, now, threshold),
                  Doubt::distance);
+    is_confirmed &= of_life ? evidence.confirms_silence(life, now, threshold.count())
+                            : evidence.confirms(life, now, kHeardWithin);
   }
   if (answer.coverage.reliable_in_view && view_.unchecked_for(now) != 0)
     rely_only_if(answer.coverage, lists_all_elsewhere(answer.workers, now), Doubt::distance);
+  await_word_unless(answer.coverage, is_confirmed);
   return answer;
 }
 
@@ -233,7 +247,9 @@ Presence ViewReader::presence(WorkerId q, Time now) const {
 }
 
 KnownBy ViewReader::known_by(std::span<const WorkerId> group, WorkerId q, Time now) const {
-  KnownBy answer{.least = {}, .most = {}, .lagging = {}, .coverage = coverage(now), .age = {}};
+  // It goes by nobody's silence, and its `age` admits late word.
+  const Coverage own = coverage_of(view_.header->pulse.load(), now);
+  KnownBy answer{.least = {}, .most = {}, .lagging = {}, .coverage = own, .age = {}};
   std::vector<std::pair<Stamp, WorkerId>> cells;
   cells.reserve(group.size());
   for (const WorkerId p : group) cells.emplace_back(Stamp{}, p);

@@ -99,6 +99,10 @@ struct Life {
   [[nodiscard]] bool has_stalled(Time threshold) const {
     return quiet_for >= std::clamp(threshold - kReportLag, kLeastStall, kSureStall);
   }
+  // Whether the report says so by itself, with no time added since.
+  [[nodiscard]] bool reports_silence(Time threshold) const {
+    return !shows_life(machine_heard_at, threshold) || has_stalled(threshold);
+  }
   // Only what its own agent saw is held against a worker. Any other silence is its machine's.
   [[nodiscard]] Cause cause(Time as_of, Time threshold) const {
     if (shows_life(as_of, threshold)) return Cause::none;

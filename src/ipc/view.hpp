@@ -10,6 +10,7 @@
 #include "ipc/asks.hpp"
 #include "ipc/dealings.hpp"
 #include "ipc/health_records.hpp"
+#include "ipc/evidence.hpp"
 #include "ipc/life.hpp"
 #include "ipc/mailbox.hpp"
 #include "ipc/owner.hpp"
@@ -372,8 +373,10 @@ struct ViewHeader {
   std::atomic<std::uint64_t> has_wait_board;  // It is allocated.
   ClockCheck clock_check;
   SharedBits<kMaxMachines> refusing_logs;  // Their disks, by each one's own last word.
+  std::atomic<Time> evidence_until;
+  std::atomic<Time> evidence_beat;  // Stored before each pulse, except by an earlier release's agent.
 
-  std::array<std::uint64_t, 380> spare;  // For later releases.
+  std::array<std::uint64_t, 378> spare;  // For later releases.
 };
 
 // Finds the parts of a mapped view, whose header must be ready.
@@ -434,6 +437,10 @@ class View {
     if (span < ClockCheck::kLasts) return 0;
     const Pulse pulse = header->pulse.load();
     return pulse.machines > 1 && pulse.beat <= header->clock_check.beat.load() ? span : 0;
+  }
+  // Read it after that pulse, and before the workers.
+  [[nodiscard]] Evidence evidence(const Pulse& pulse) const {
+    return header->evidence_beat.load() >= pulse.beat ? Evidence{header->evidence_until.load()} : Evidence{};
   }
   // Whether a pause that was not counted may have followed that instant.
   [[nodiscard]] bool is_unsure(Time instant) const {

@@ -193,7 +193,7 @@ void Exchange::tick(unsigned phase) {
   requests.tick();
   health.tick();
   pulls.tick();
-  roster.review_gap(network_.routes);
+  roster.review_machines(network_.routes);
   wait_sampler_.tick();
   wait_meter.tick();
   wait_survey_.tick();

@@ -15,7 +15,7 @@ void Exchange::tick_as_listener(unsigned phase) {
   requests.tick();
   health.tick();
   pulls.tick();
-  roster.review_gap(network_.routes);
+  roster.review_machines(network_.routes);
   for (std::size_t machine = 0; machine < network_.routes.machine_limit(); ++machine)
     listener_repairs_.send_asks(static_cast<MachineId>(machine));
 }

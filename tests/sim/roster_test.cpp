@@ -66,11 +66,11 @@ Time doubted_for(Time dead_for, Time away_for) {
   return here.now() - began;
 }
 
-TEST(Roster, ANewAgentWaitsForEveryMachineThatWasNotGoneJustBefore) {
-  const Time settling = AnswerTuning().routes_settle;
-  EXPECT_LT(doubted_for(3 * kSecond, 100 * kMillisecond), settling / 2);
-  EXPECT_GE(doubted_for(200 * kMillisecond, 100 * kMillisecond), settling);
-  EXPECT_GE(doubted_for(5 * kSecond, 2 * kSecond), settling);
+TEST(Roster, ANewAgentWaitsForEveryMachineUntilItsNeighboursMissIt) {
+  EXPECT_LT(doubted_for(3 * kSecond, 100 * kMillisecond), 250 * kMillisecond);
+  EXPECT_LT(doubted_for(5 * kSecond, 2 * kSecond), 250 * kMillisecond);
+  // They do so 475 ms after its last beat, which was at most 100 ms before its end.
+  EXPECT_GE(doubted_for(110 * kMillisecond, 100 * kMillisecond), 265 * kMillisecond);
 }
 
 TEST(Roster, AWorkerThatItsMachineNoLongerListsAfterARebootDoesNotRun) {

@@ -102,6 +102,7 @@ Seqlock<ExactCanvass>& Canvasses::show(std::span<const Subject> subjects) {
 
 Canvasses::Round& Canvasses::open(std::span<const Subject> subjects, Time lasts,
                                   Seqlock<ExactCanvass>* shown) {
+  before_answers();
   covers_.review(true);
   Round fresh;
   fresh.number = ++next_number_;

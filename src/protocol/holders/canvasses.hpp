@@ -58,6 +58,8 @@ class Canvasses {
   void on_answer(MachineId machine, Reader& in);
   void on_reset(MachineId machine);
 
+  // Once a canvass has begun or its questions have come, and before any is answered.
+  std::function<void()> before_answers;
   // Before the answer is made, so that nothing falls between the two.
   std::function<void(MachineId asker, const CanvassQuestion&)> on_asked;
   std::function<void(WorkerId subject)> on_canvassed;

@@ -69,6 +69,7 @@ void Canvasses::on_question(Session& session, Reader& in) {
   const std::uint64_t number = in.varint();
   if (!in.ok() || owed_bytes_ + in.rest().size() > kMostOwedBytes || owed_.size() == kMostOwed)
     return;
+  before_answers();
   const Bytes questions = in.take(in.rest().size());
   owed_.push_back({session.peer, number, context_.now, {questions.begin(), questions.end()}});
   owed_bytes_ += questions.size();

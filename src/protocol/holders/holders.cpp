@@ -14,6 +14,12 @@ Holders::Holders(Context& context, const Roster& roster, const Residents& reside
       canvasses_(context, roster, sessions, clocks, tables_, own_, covers_),
       clerk_(context, roster, residents, sessions, tables_, canvasses_, covers_),
       interests_(context, roster, sessions, clocks, tables_, covers_, clerk_) {
+  // An exact answer has what queries have taught since the last tick.
+  canvasses_.before_answers = [this, &residents] {
+    for (const auto& resident : residents) {
+      if (resident->mailbox.header->learnt.any()) absorb(*resident);
+    }
+  };
   canvasses_.on_asked = std::bind_front(&LateReads::take, &late_reads_);
   interests_.on_deaf_clerk = [this](WorkerId subject) { unclaimed_.insert(subject); };
   late_reads_.on_read = std::bind_front(&Nominations::claim_soon, &nominations_);

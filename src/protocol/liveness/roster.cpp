@@ -2,7 +2,6 @@
 
 #include "protocol/liveness/own_pulse.hpp"
 #include "protocol/liveness/sides.hpp"
-#include "protocol/routing/routes.hpp"
 
 namespace hearsay {
 namespace {
@@ -244,6 +243,12 @@ void Roster::tell(WorkerId worker, const Life& life, Time as_of) {
   changes_.tell(worker, life, standing(worker, life), life.cause(as_of, threshold));
 }
 
+// Past its machine's last word, only that machine's neighbours can say that it is silent.
+bool Roster::awaits_word(const Life& life, Time threshold) const {
+  return !absences_.is_gone(life.machine) && !life.reports_silence(threshold) &&
+         !absences_.evidence().has_passed(life);
+}
+
 void Roster::judge(WorkerId worker, Time as_of) {
   const Life life = context_.view.life(worker);
   const Time threshold = context_.fleet.settings.silence_threshold.count();
@@ -251,7 +256,8 @@ void Roster::judge(WorkerId worker, Time as_of) {
   if (life.may_show_life(as_of, threshold)) {
     if (before == Flag::silent) context_.view.header->returned_at.store(context_.now);
     set_flag(worker, Flag::alive);
-  } else if (before != Flag::never_seen || as_of - threshold >= quiet_since(worker)) {
+  } else if ((before != Flag::never_seen || as_of - threshold >= quiet_since(worker)) &&
+             !awaits_word(life, threshold)) {
     set_flag(worker, Flag::silent);
   }
   if (briefs_[worker].flag != before) ++version_;
@@ -483,7 +489,6 @@ void Roster::note_gap(Time from, Time catch_up) {
   }
   if (listened_until_ == 0) {
     const Pulse last = context_.view.header->pulse.live();
-    knew_who_was_gone_ = last.hears_most && last.listened_until == 0;
     if (2 * last.machines_heard <= last.machines)
       (last.machines != 0 ? out_of_touch_at_ : booted_at_) = from;
     listened_until_ = from;
@@ -518,35 +523,16 @@ void Roster::count_living() {
   }
 }
 
-// It was unheard just before this agent's gap. Any agent may lack word of so recent a return.
-bool Roster::was_just_gone(MachineId machine) const {
-  const Time last_beat = context_.view.header->beats[machine].load() + transit(machine);
-  return knew_who_was_gone_ && context_.now - listened_until_ < kHeardWithin &&
-         listened_until_ - last_beat >= kHeardWithin;
-}
-
 // Until then, a machine that is not heard may be missing only because this agent was not listening.
-// Link states soon say which machines are gone, and those need not be waited for.
-void Roster::review_gap(const Routes& routes) {
+void Roster::review_machines(const Routes& routes) {
+  absences_.review(*this, routes, machines_);
   if (listened_until_ == 0) return;
-  const AnswerTuning& tuning = context_.tuning.answers;
   // Distant machines may never all be prompt at once. News from about the gap's end on will do, for
   // as long as it is far from overdue.
-  const Time back_after =
-      std::max(gap_ended_at_, context_.now - tuning.prompt_news) - tuning.prompt_news;
-  const auto is_back = [&](MachineId machine) { return heard_at(machine) > back_after; };
-  const auto back = static_cast<std::size_t>(std::ranges::count_if(machines_, is_back));
-  // So short a gap cannot by itself get a machine listed, and nearly all have been reached since.
-  const bool was_brief = knew_who_was_gone_ && 10 * back >= 9 * machines_.size() &&
-                         context_.now - listened_until_ < tuning.routes_settle;
-  const bool have_routes_settled =
-      was_brief || context_.now - gap_ended_at_ >= tuning.routes_settle;
-  const bool awaits_any = std::ranges::any_of(machines_, [&](MachineId machine) {
-    return !is_back(machine) &&
-           (routes.hops(machine) != 0 || !(have_routes_settled || was_just_gone(machine)));
-  });
-  const bool are_others_gone = !awaits_any && 2 * back > machines_.size();
-  const bool has_heard_all = back == machines_.size() || are_others_gone;
+  const Time back_after = std::max(gap_ended_at_, context_.now - kWordLate) - kWordLate;
+  const auto back = std::ranges::count_if(
+      machines_, [&](MachineId machine) { return heard_at(machine) > back_after; });
+  const bool has_heard_all = absences_.evidence().until > back_after && 2 * back > std::ssize(machines_);
   if (has_heard_all || context_.now >= caught_up_at_) listened_until_ = 0;
 }
 
@@ -559,7 +545,6 @@ void Roster::tick(AgentState state, std::int32_t pid) {
     };
   };
   const auto heard = std::ranges::count_if(machines_, heard_within(kHeardWithin));
-  // A machine that is cut off must find that out before it lists the others' workers.
   const auto is_heard_lately = heard_within(context_.tuning.answers.late_news);
   const auto heard_lately = std::ranges::count_if(machines_, is_heard_lately);
   ClockCheck& check = context_.view.header->clock_check;
@@ -568,9 +553,9 @@ void Roster::tick(AgentState state, std::int32_t pid) {
   // matters.
   const bool is_deaf = machines_.size() > 2 && context_.now - check.at.load() >= ClockCheck::kLasts;
   const bool lacks_third = context_.needs_third_disk && heard_lately < 3 && machines_.size() >= 3;
-  const bool hears_most =
-      outweighs_the_rest(machines_, context_.uncounted, witnesses_, is_heard_lately) &&
-      !lacks_third && !is_deaf;
+  const auto is_there = [&](MachineId id) { return is_heard_lately(id) && !absences_.is_gone(id); };
+  const bool hears_most = outweighs_the_rest(machines_, context_.uncounted, witnesses_, is_there) &&
+                          !lacks_third && !is_deaf;
   const bool hears_any = heard_lately > std::ranges::count(machines_, context_.self) && !is_deaf;
   if (2 * heard <= std::ssize(machines_) && context_.now - listened_until_ >= kHeardWithin)
     out_of_touch_at_ = context_.now;
@@ -578,6 +563,8 @@ void Roster::tick(AgentState state, std::int32_t pid) {
   // Until it is overdue, the last agent's pulse is as true as if that one had only stalled.
   if (listened_until_ == 0 || !is_pulse_inherited(context_) ||
       !pulse.is_reliable_in_view(context_.now)) {
+    context_.view.header->evidence_until.store(absences_.evidence().until);
+    context_.view.header->evidence_beat.store(context_.now);
     pulse = {.beat = context_.now,
              .listened_until = listened_until_,
              .machines_heard = static_cast<std::uint32_t>(heard),

@@ -10,12 +10,13 @@ namespace {
 
 constexpr std::uint64_t kCountLimit = std::uint64_t{1} << 32;
 constexpr Time kQueueSettles = 500 * kMillisecond;
-// Flags, which end the section if any is set.
+// Flags, which follow the signs.
 constexpr unsigned kIsNewBoot = 1;
 constexpr unsigned kDiskFails = 2;
 constexpr unsigned kHasLostCopies = 4;
 constexpr unsigned kIsVoteless = 8;
 constexpr unsigned kRefusesLogs = 16;
+constexpr unsigned kTestifies = 32;  // The neighbours that it misses follow.
 
 std::vector<WorkerId> take_workers_of(std::map<WorkerId, MachineId>& homes, MachineId machine) {
   std::vector<WorkerId> workers;
@@ -100,8 +101,10 @@ bool SignsOfLife::put(bool is_roll, Buffer& out) {
   const bool is_new_boot =
       context_.identity.run == 1 && first_start_at_ > context_.now - kNewBootFor;
   put_life_section(out, context_.now, roll_.bytes(), signs_.bytes(),
-                   flags | (is_new_boot ? kIsNewBoot : 0));
+                   flags | kTestifies | (is_new_boot ? kIsNewBoot : 0));
+  roster_.absences().put(out);
   gist_.byte(flags);
+  roster_.absences().put(gist_);
   // Other machines place this one's instants by the roll's clock.
   gist_.fixed(context_.hidden_time());
   return has_new_count || !std::ranges::equal(gist_.bytes(), rolled_gist_.bytes());
@@ -231,6 +234,8 @@ void SignsOfLife::take(const Source& source, Reader& in) {
   const Bytes roll = in.sized();
   const Reader signs(in.sized());
   const unsigned flags = in.empty() ? 0 : in.byte();
+  Absences& absences = roster_.absences();
+  (flags & kTestifies) != 0 ? absences.take(machine, in) : absences.take_none(machine);
   if (!in.ok()) return;
   if ((flags & kIsNewBoot) != 0) roster_.note_new_boot(machine, source.written_at);
   context_.voteless[machine] = (flags & kIsVoteless) != 0;

@@ -172,8 +172,8 @@ void Testimony::heed_claims() {
 
 // Whatever kept the agent from running may have kept the worker too, so that time does not count.
 void Testimony::watch(const Life& report) {
-  const Time watched =
-      std::min(context_.now - std::exchange(reviewed_at_, context_.now), 2 * kTick);
+  const Time since = context_.now - std::exchange(reviewed_at_, context_.now);
+  const Time watched = since <= 3 * kTick ? std::min(since, 2 * kTick) : 0;
   const bool is_new = std::exchange(watched_, report.incarnation) != report.incarnation;
   if (is_new || report.alive_at > alive_at_) quiet_for_ = 0;
   alive_at_ = std::max(alive_at_, report.alive_at);

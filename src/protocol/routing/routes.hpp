@@ -54,6 +54,9 @@ class Routes {
   [[nodiscard]] bool is_listed_by(MachineId machine) const {
     return states_.lists(machine, context_.self);
   }
+  [[nodiscard]] std::span<const LinkStates::Edge> edges_of(MachineId machine) const {
+    return states_.edges_of(machine);
+  }
   // Those of these links whose machines have a way with none of them, and no last resort.
   [[nodiscard]] std::uint64_t needless(std::uint64_t places) const;
   // Whether its link state is known, and no route leads there or most of its neighbours have given

@@ -10,14 +10,8 @@ namespace hearsay {
 struct AnswerTuning {
   // ---- When answers stop being reliable.
 
-  // Most machines must have been heard within this. An idle worker's last sign of life can
-  // be 300 ms older than the bulletin, and would then be listed.
+  // Most machines must have been heard within this, or this one is on the lesser side of a cut.
   Time late_news = 700 * kMillisecond;
-  // After a gap of its own, an agent has caught up with a machine that it has heard as of this long
-  // before the gap's end, and within twice this,
-  Time prompt_news = 200 * kMillisecond;
-  // and after this long it takes one to which no route leads for gone.
-  Time routes_settle = 500 * kMillisecond;
 
   // ---- Bulletins.
 

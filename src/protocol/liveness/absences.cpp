@@ -1,0 +1,189 @@
+#include "protocol/liveness/absences.hpp"
+
+#include "protocol/liveness/roster.hpp"
+#include "protocol/routing/routes.hpp"
+
+namespace hearsay {
+namespace {
+
+// The one timer that accuses, since nothing can prove a death. It is more than a beat's period, its
+// wait for the link's turn, and a pause of 300 ms.
+constexpr Time kMissed = 19 * kTick;
+// A stall of this agent's own counts as no more listening than this,
+constexpr Time kMostListened = 4 * kTick;
+// and after a long one, what it misses says more of itself than of others.
+constexpr Time kUnfitFor = 2 * kSecond;
+constexpr std::size_t kMostMissed = 256;
+
+// The judges of one machine that are equally fit.
+struct Bench {
+  int missing = 0;
+  int others = 0;
+
+  [[nodiscard]] bool is_empty() const { return missing + others == 0; }
+  [[nodiscard]] bool convicts() const { return missing > others; }
+};
+
+}  // namespace
+
+// A new agent goes on missing those that the last one did.
+Absences::Absences(const Context& context) : context_(context), reviewed_at_(context.now) {
+  ViewHeader& view = *context.view.header;
+  const Pulse last = view.pulse.live();
+  entry_for(entries_, context.self);
+  if (last.beat == 0 || last.listened_until != 0) return;
+  for (const MachineEntry& machine : context.fleet.machines) {
+    const Time age = last.beat - view.beats[machine.id].load() - context.view.transit(machine.id);
+    entry_for(entries_, machine.id).late_for = std::clamp<Time>(age - kWordLate, 0, kMissed);
+  }
+}
+
+void Absences::put(Buffer& out) const {
+  const std::vector<MachineId>& misses = entries_[context_.self].misses;
+  out.varint(misses.size());
+  for (const MachineId machine : misses) out.varint(machine);
+}
+
+void Absences::take(MachineId machine, Reader& in) {
+  Entry& entry = entry_for(entries_, machine);
+  entry.testifies = true;
+  entry.misses.resize(in.below(kMostMissed + 1));
+  for (MachineId& missed : entry.misses) missed = take_machine(in);
+  if (!in.ok()) entry.misses.clear();
+  std::ranges::sort(entry.misses);
+}
+
+void Absences::take_none(MachineId machine) {
+  Entry& entry = entry_for(entries_, machine);
+  entry.testifies = false;
+  entry.misses.clear();
+}
+
+bool Absences::is_late(MachineId machine) const {
+  return context_.now - entries_[machine].word_at > kWordLate;
+}
+
+bool Absences::names(MachineId judge, MachineId machine) const {
+  return std::ranges::binary_search(entries_[judge].misses, machine);
+}
+
+// A proof must be later than what it rules out.
+bool Absences::accuses(MachineId judge, MachineId machine) const {
+  return names(judge, machine) && entries_[judge].word_at > entries_[machine].word_at + kWordLate;
+}
+
+// It also speaks of machines that its own fleet lacks, since another's may have them.
+void Absences::testify(const Roster& roster, const Routes& routes) {
+  const Time now = context_.now;
+  const Time listened = std::min(now - std::exchange(reviewed_at_, now), kMostListened);
+  const bool is_unfit =
+      context_.awake_since != context_.started_at && now - context_.awake_since < kUnfitFor;
+  std::vector<MachineId>& misses = entries_[context_.self].misses;
+  misses.clear();
+  for (std::size_t index = 0; index < entries_.size(); ++index) {
+    const auto machine = static_cast<MachineId>(index);
+    Entry& entry = entries_[machine];
+    const Time heard_at = roster.heard_at(machine);
+    entry.word_at = heard_at != 0 ? heard_at + roster.transit(machine) : kLongAgo;
+    entry.late_for = is_late(machine) ? entry.late_for + listened : 0;
+    // With no fault, TCP can hold a frame back for a round trip.
+    const bool is_missed =
+        entry.late_for >= kMissed - kWordLate &&
+        now - entry.word_at >= kMissed + roster.transit(machine) &&
+        (context_.topology.is_neighbour(machine) || routes.is_listed_by(machine));
+    if ((is_missed || (is_unfit && machine == context_.self)) && misses.size() < kMostMissed)
+      misses.push_back(machine);
+  }
+}
+
+// Its neighbours hear it return before the others do, and take their word back. What most of them
+// have said stays true of its own moment, whichever side of a cut this machine is on.
+void Absences::remember_misses(MachineId machine, const Routes& routes) {
+  const std::span<const LinkStates::Edge> edges = routes.edges_of(machine);
+  std::size_t missing = 0;
+  Time as_of = context_.now;
+  for (const LinkStates::Edge edge : edges) {
+    if (edge.to >= entries_.size() || is_late(edge.to) || names(edge.to, edge.to) ||
+        !accuses(edge.to, machine))
+      continue;
+    ++missing;
+    as_of = std::min(as_of, entries_[edge.to].word_at);
+  }
+  Time& missed_at = entries_[machine].missed_at;
+  if (2 * missing > edges.size()) missed_at = std::max(missed_at, as_of);
+}
+
+// Whether a machine that is heard has a link to it, and does not miss it.
+bool Absences::is_claimed(MachineId machine, const Routes& routes) {
+  if (claimed_) return (*claimed_)[machine];
+  claimed_.emplace();
+  for (std::size_t index = 0; index < entries_.size(); ++index) {
+    const auto judge = static_cast<MachineId>(index);
+    if (is_late(judge) || !entries_[judge].testifies) continue;
+    for (const LinkStates::Edge edge : routes.edges_of(judge)) {
+      if (!names(judge, edge.to)) claimed_->set(edge.to);
+    }
+  }
+  return (*claimed_)[machine];
+}
+
+// Its judges are the machines that its own last link state lists, but for those that are gone. The
+// unfit decide only if there are no others, or a starved fleet would never see a loss.
+bool Absences::is_given_up(MachineId machine, const Routes& routes) {
+  Bench fit;
+  Bench unfit;
+  bool has_earlier_release = false;
+  for (const LinkStates::Edge edge : routes.edges_of(machine)) {
+    if (edge.to >= entries_.size() || gone_[edge.to]) continue;
+    if (!entries_[edge.to].testifies) {
+      has_earlier_release = true;
+      continue;
+    }
+    Bench& bench = names(edge.to, edge.to) ? unfit : fit;
+    ++(accuses(edge.to, machine) ? bench.missing : bench.others);
+  }
+  if (!fit.is_empty()) return fit.convicts();
+  if (!unfit.is_empty()) return unfit.convicts();
+  // Nobody will ever speak of it, so this machine must, as that release does.
+  if (has_earlier_release) return context_.now - entries_[machine].word_at >= kMissed;
+  // Its state here may be missing, or older than its links.
+  return !is_claimed(machine, routes);
+}
+
+// All that are late begin as gone. One that may be there may also hear those behind it, so a lost
+// zone is proven from its border.
+void Absences::judge(const Routes& routes, std::span<const MachineId> machines) {
+  claimed_.reset();
+  suspects_.clear();
+  gone_.set();
+  gone_[context_.self] = false;
+  for (const MachineId machine : machines) {
+    gone_[machine] = is_late(machine);
+    if (!gone_[machine]) continue;
+    suspects_.push_back(machine);
+    remember_misses(machine, routes);
+  }
+  evidence_.until = context_.now;
+  const auto is_spared = [&](MachineId machine) {
+    if (is_given_up(machine, routes)) return false;
+    const Entry& entry = entries_[machine];
+    gone_[machine] = entry.missed_at > entry.word_at + kWordLate;
+    if (gone_[machine]) evidence_.until = std::min(evidence_.until, entry.missed_at);
+    return true;
+  };
+  while (std::erase_if(suspects_, is_spared) != 0) {
+  }
+  for (const MachineId machine : machines) {
+    if (!gone_[machine]) evidence_.until = std::min(evidence_.until, entries_[machine].word_at);
+  }
+}
+
+void Absences::review(const Roster& roster, const Routes& routes,
+                      std::span<const MachineId> machines) {
+  const std::size_t listed = machines.empty() ? 0 : machines.back() + std::size_t{1};
+  entries_.resize(std::max({entries_.size(), listed, routes.machine_limit()}));
+  testify(roster, routes);
+  judge(routes, machines);
+}
+
+}  // namespace hearsay
