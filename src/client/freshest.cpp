@@ -119,7 +119,8 @@ class Judge {
     require(evidence_.confirms_silence(view_.life(p), now_, threshold_), Doubt::awaited);
     return false;
   }
-  // Its machine would have told of a first holder, but is unheard, and it has run since the canvass.
+  // Its machine would have told of a first holder, but is unheard, and it has run since the
+  // canvass.
   [[nodiscard]] bool has_outlived_canvass(WorkerId q) const {
     return now_ - view_.reported_at(q) - view_.transit(machine_of(q)) >= kHeardWithin &&
            standings_.canvass.at < view_.alive_at(q);

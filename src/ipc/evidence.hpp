@@ -31,7 +31,8 @@ struct Evidence {
   }
   // The same for a worker that has been without a sign of life for the threshold.
   [[nodiscard]] bool confirms_silence(const Life& life, Time now, Time threshold) const {
-    return confirms(life, now, threshold) && (has_passed(life) || life.reports_silence(threshold));
+    return confirms(life, now, threshold) &&
+           (has_passed(life) || life.reports_silence(now, threshold));
   }
 };
 

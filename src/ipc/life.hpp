@@ -99,9 +99,11 @@ struct Life {
   [[nodiscard]] bool has_stalled(Time threshold) const {
     return quiet_for >= std::clamp(threshold - kReportLag, kLeastStall, kSureStall);
   }
-  // Whether the report says so by itself, with no time added since.
-  [[nodiscard]] bool reports_silence(Time threshold) const {
-    return !shows_life(machine_heard_at, threshold) || has_stalled(threshold);
+  // Whether the report says so by itself. It tells of a stall ahead of time, but only by
+  // `kReportLag`.
+  [[nodiscard]] bool reports_silence(Time now, Time threshold) const {
+    return !shows_life(machine_heard_at, threshold) ||
+           (has_stalled(threshold) && now - transit - machine_heard_at < kReportLag);
   }
   // Only what its own agent saw is held against a worker. Any other silence is its machine's.
   [[nodiscard]] Cause cause(Time as_of, Time threshold) const {

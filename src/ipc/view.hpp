@@ -9,8 +9,8 @@
 #include "base/metrics.hpp"
 #include "ipc/asks.hpp"
 #include "ipc/dealings.hpp"
-#include "ipc/health_records.hpp"
 #include "ipc/evidence.hpp"
+#include "ipc/health_records.hpp"
 #include "ipc/life.hpp"
 #include "ipc/mailbox.hpp"
 #include "ipc/owner.hpp"
@@ -374,7 +374,8 @@ struct ViewHeader {
   ClockCheck clock_check;
   SharedBits<kMaxMachines> refusing_logs;  // Their disks, by each one's own last word.
   std::atomic<Time> evidence_until;
-  std::atomic<Time> evidence_beat;  // Stored before each pulse, except by an earlier release's agent.
+  std::atomic<Time>
+      evidence_beat;  // Stored before each pulse, except by an earlier release's agent.
 
   std::array<std::uint64_t, 378> spare;  // For later releases.
 };
@@ -440,7 +441,8 @@ class View {
   }
   // Read it after that pulse, and before the workers.
   [[nodiscard]] Evidence evidence(const Pulse& pulse) const {
-    return header->evidence_beat.load() >= pulse.beat ? Evidence{header->evidence_until.load()} : Evidence{};
+    return header->evidence_beat.load() >= pulse.beat ? Evidence{header->evidence_until.load()}
+                                                      : Evidence{};
   }
   // Whether a pause that was not counted may have followed that instant.
   [[nodiscard]] bool is_unsure(Time instant) const {

@@ -41,6 +41,8 @@ elseif(NOT HEARSAY_SANITIZE)
     hand_over kill_worker move_worker isolate power_loss)
   add_test(NAME Simulator.Reshaping COMMAND hearsay-sim --jobs 1 --count 20 --faults
     reshape kill_agent cut_pair power_loss)
+  add_test(NAME Simulator.SlowAskers COMMAND hearsay-sim --jobs 1 --count 40 --faults
+    throttle_third lose_packets starve_agents partition power_loss)
   add_test(NAME Simulator.Churn COMMAND hearsay-sim --jobs 1 --count 100 --churn)
   add_test(NAME Simulator.Failover COMMAND hearsay-sim --jobs 1 --count 100 --failover)
   add_test(NAME Simulator.LateFailover COMMAND hearsay-sim --jobs 1 --count 30 --failover --late-stays)

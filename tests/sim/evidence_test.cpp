@@ -5,6 +5,7 @@
 
 #include <ranges>
 
+#include "protocol/gossip/dating.hpp"
 #include "sim/world/agent_process.hpp"
 #include "sim/world/rig.hpp"
 
@@ -26,8 +27,9 @@ class Polled {
     Time flagged_after = 0;
   };
 
-  explicit Polled(std::size_t machines, Time threshold = kSecond)
+  explicit Polled(std::size_t machines, Time threshold = kSecond, const AnswerTuning& tuning = {})
       : rig(fleet_of(machines, threshold)), size(machines), threshold_(threshold) {
+    for (Computer& computer : rig.computers) computer.tuning.answers = tuning;
     EXPECT_TRUE(rig.boot(20 * kSecond));
     rig.run_for(3 * kSecond);
   }
@@ -92,7 +94,10 @@ class Polled {
     };
     rig.run_until(look, duration, stride);
     polls.flagged_after = std::ranges::max(flagged | std::views::values);
-    std::cout << fmt::format("usable {:.2f}%, wrong {}, flagged after {:.3f} s\n", 100. * polls.usable / polls.all, polls.wrong, seconds(polls.flagged_after)); // TEMP
+    if (size > 30)
+      std::cout << fmt::format("usable {:.2f}%, wrong {}, flagged after {:.3f} s\n",
+                               100. * polls.usable / polls.all, polls.wrong,
+                               seconds(polls.flagged_after));  // TEMP
     return polls;
   }
 
@@ -110,6 +115,16 @@ class Polled {
 
   Time threshold_;
 };
+
+// An agent skips a type that it does not know.
+void hide_bulletins_of(MachineId origin, std::vector<std::byte>& records) {
+  for (std::size_t at = 0; at < records.size(); at += record_size(Bytes(records).subspan(at))) {
+    if (static_cast<Record>(records[at]) != Record::bulletin) continue;
+    Reader in(Bytes(records).subspan(at + kRecordHeaderBytes));
+    BulletinDating::skip(in);
+    if (in.varint() == origin) records[at] = std::byte{UINT8_MAX};
+  }
+}
 
 std::size_t troubled_size() {
   const char* given = std::getenv("HEARSAY_MACHINES");
@@ -151,6 +166,118 @@ TEST(OnEvidence, NoHealthyMachineIsListedWhileAThirdHardlyRuns) {
   const Polled::Polls after = fleet.poll(3 * kSecond);
   EXPECT_EQ(after.wrong, 0U);
   EXPECT_LE(after.flagged_after, 1500 * kMillisecond);
+}
+
+// Its beats come by every link, and count for nothing without their roll.
+TEST(OnEvidence, AnAskerThatLacksARollDoesNotListItsMachine) {
+  Polled fleet(5);
+  const Computer& asker = fleet.rig.computers[0];
+  for (const std::size_t other : {1, 3, 4}) fleet.rig.cut(asker, fleet.rig.computers[other]);
+  fleet.rig.run_for(3 * kSecond);
+  // Machine 2 is its only way to the others. It goes on passing on all but machine 1's rolls.
+  fleet.rig.network.tamper = [&](const Station& writer, std::vector<std::byte>& records) {
+    if (&writer == &fleet.rig.computers[2].station) hide_bulletins_of(1, records);
+  };
+  const ViewReader reader(*asker.view(), nullptr);
+  std::uint64_t cursor = reader.changes_end();
+  EXPECT_EQ(fleet.poll(5 * kSecond).wrong, 0U);
+  const Silent answer = fleet.ask(0);
+  ASSERT_EQ(answer.workers.size(), 1U);
+  EXPECT_EQ(answer.coverage.doubt, Doubt::awaited);
+  EXPECT_EQ(reader.coverage(asker.now()).doubt, Doubt::awaited);
+  EXPECT_FALSE(reader.next_change(cursor, asker.now()));
+}
+
+// It hears most machines again before it has the roll of the last, which is behind them.
+TEST(OnEvidence, ALesserSideListsNobodyReliablyWhileACutHeals) {
+  Polled fleet(5);
+  Rig& rig = fleet.rig;
+  fleet.hurt = {3, 4};
+  fleet.change_links(fleet.hurt, &Rig::cut);
+  EXPECT_EQ(fleet.poll(2 * kSecond).wrong, 0U);
+  rig.network.tamper = [&](const Station& writer, std::vector<std::byte>& records) {
+    if (&writer != &rig.computers[0].station) hide_bulletins_of(0, records);
+  };
+  for (const std::size_t one : fleet.hurt) rig.cut(rig.computers[one], rig.computers[0]);
+  fleet.change_links(fleet.hurt, &Rig::mend);
+  EXPECT_EQ(fleet.poll(3 * kSecond).wrong, 0U);
+  EXPECT_EQ(fleet.ask(4).coverage.doubt, Doubt::awaited);
+  const ViewReader reader(*rig.computers[4].view(), nullptr);
+  EXPECT_EQ(reader.freshest(1, {}, rig.computers[4].now()).coverage.doubt, Doubt::awaited);
+  rig.network.tamper = nullptr;
+  rig.run_for(kSecond);
+  EXPECT_TRUE(fleet.ask(4).coverage.reliable);
+  EXPECT_TRUE(fleet.ask(4).workers.empty());
+}
+
+TEST(OnEvidence, ALesserSideNeverListsTheGreaterAtTheLeastThreshold) {
+  Polled fleet(5, 500 * kMillisecond);
+  fleet.hurt = {3, 4};
+  fleet.change_links(fleet.hurt, &Rig::cut);
+  EXPECT_EQ(fleet.poll(kSecond, kMillisecond).wrong, 0U);
+  EXPECT_TRUE(fleet.ask(0).coverage.reliable);
+  EXPECT_EQ(fleet.ask(0).workers.size(), 2U);
+  EXPECT_EQ(fleet.ask(4).coverage.doubt, Doubt::minority);
+}
+
+TEST(OnEvidence, AMachinesShortPauseIsNotListedAtTheLeastThreshold) {
+  // As in a large fleet, beats seldom come with exact ages.
+  Polled fleet(9, 500 * kMillisecond, {.restated_per_second = 10});
+  const Computer& asker = fleet.rig.computers[0];
+  const ViewReader reader(*asker.view(), nullptr);
+  std::uint64_t cursor = reader.changes_end();
+  std::size_t wrong = 0;
+  for (int round = 0; round < 10; ++round) {
+    fleet.rig.computers[8].pause_agent(true);
+    fleet.rig.idle_worker = 8;
+    wrong += fleet.poll(300 * kMillisecond, 2 * kMillisecond).wrong;
+    fleet.rig.computers[8].pause_agent(false);
+    fleet.rig.idle_worker.reset();
+    wrong += fleet.poll(410 * kMillisecond, 2 * kMillisecond).wrong;
+  }
+  EXPECT_EQ(wrong, 0U);
+  EXPECT_FALSE(reader.next_change(cursor, asker.now()));
+}
+
+// Its way can hold a frame back for as long, with nothing lost.
+TEST(OnEvidence, AFarMachineIsNotMissedWithinARoundTrip) {
+  Polled fleet(3);
+  Network& network = fleet.rig.network;
+  const Station& far = fleet.rig.computers[2].station;
+  for (const std::size_t near : {0, 1}) {
+    network.path(far, fleet.rig.computers[near].station).delay = 600 * kMillisecond;
+    network.path(fleet.rig.computers[near].station, far).delay = 600 * kMillisecond;
+  }
+  fleet.rig.run_for(30 * kSecond);
+  for (const std::size_t near : {0, 1})
+    network.path(far, fleet.rig.computers[near].station).held = true;
+  std::size_t wrong = fleet.poll(1100 * kMillisecond).wrong;
+  for (const std::size_t near : {0, 1}) network.release(far, fleet.rig.computers[near].station);
+  wrong += fleet.poll(3 * kSecond).wrong;
+  EXPECT_EQ(wrong, 0U);
+}
+
+TEST(OnEvidence, AFleetThatKeepsStallingStillSeesALoss) {
+  Polled fleet(5);
+  fleet.kill(4);
+  for (std::size_t machine = 0; machine < 4; ++machine)
+    fleet.stall(machine, 210 * kMillisecond, 230 * kMillisecond, kSecond);
+  EXPECT_LE(fleet.poll(3 * kSecond).flagged_after, 1500 * kMillisecond);
+}
+
+// They share a quota, so the worker does not get to run either.
+TEST(OnEvidence, AnAgentThatHardlyRunsBlamesNoWorker) {
+  Polled fleet(3);
+  fleet.rig.idle_worker = 2;
+  fleet.stall(2, 95 * kMillisecond, 100 * kMillisecond, 2 * kMillisecond);
+  const auto is_blamed = [&] {
+    const Silent answer = fleet.ask(0);
+    return !answer.workers.empty() && answer.workers[0].cause == Cause::stalled;
+  };
+  EXPECT_FALSE(fleet.rig.run_until(is_blamed, 5 * kSecond, kPollEvery));
+  const Silent answer = fleet.ask(0);
+  EXPECT_TRUE(answer.coverage.reliable);
+  EXPECT_EQ(answer.workers.size(), 1U);
 }
 
 }  // namespace

@@ -70,7 +70,7 @@ TEST(Roster, ANewAgentWaitsForEveryMachineUntilItsNeighboursMissIt) {
   EXPECT_LT(doubted_for(3 * kSecond, 100 * kMillisecond), 250 * kMillisecond);
   EXPECT_LT(doubted_for(5 * kSecond, 2 * kSecond), 250 * kMillisecond);
   // They do so 475 ms after its last beat, which was at most 100 ms before its end.
-  EXPECT_GE(doubted_for(110 * kMillisecond, 100 * kMillisecond), 265 * kMillisecond);
+  EXPECT_GE(doubted_for(200 * kMillisecond, 100 * kMillisecond), 175 * kMillisecond);
 }
 
 TEST(Roster, AWorkerThatItsMachineNoLongerListsAfterARebootDoesNotRun) {

@@ -245,7 +245,7 @@ void Roster::tell(WorkerId worker, const Life& life, Time as_of) {
 
 // Past its machine's last word, only that machine's neighbours can say that it is silent.
 bool Roster::awaits_word(const Life& life, Time threshold) const {
-  return !absences_.is_gone(life.machine) && !life.reports_silence(threshold) &&
+  return !absences_.is_gone(life.machine) && !life.reports_silence(context_.now, threshold) &&
          !absences_.evidence().has_passed(life);
 }
 
@@ -532,7 +532,8 @@ void Roster::review_machines(const Routes& routes) {
   const Time back_after = std::max(gap_ended_at_, context_.now - kWordLate) - kWordLate;
   const auto back = std::ranges::count_if(
       machines_, [&](MachineId machine) { return heard_at(machine) > back_after; });
-  const bool has_heard_all = absences_.evidence().until > back_after && 2 * back > std::ssize(machines_);
+  const bool has_heard_all =
+      absences_.evidence().until > back_after && 2 * back > std::ssize(machines_);
   if (has_heard_all || context_.now >= caught_up_at_) listened_until_ = 0;
 }
 

@@ -16,6 +16,7 @@ class Answers {
   Freshest freshest(const Questioner& asker, WorkerId q, const FreshestOptions& options);
   void known_by(const Questioner& asker, std::span<const WorkerId> group, WorkerId q);
   void silent(const Questioner& asker) { silences_.ask(asker); }
+  void after_step(const Computer& computer) { silences_.after_step(computer); }
 
  private:
   void retry(const Questioner& asker, WorkerId q, FreshestOptions options);

@@ -17,15 +17,22 @@ bool Health::is_usable(const Computer& computer) {
   return serving_[computer.index()] && standing(computer).since() != kEndOfTime;
 }
 
-std::vector<std::size_t> Health::components() {
+std::vector<std::size_t> Health::components(bool prompt) {
+  const auto is_slow = [&](const Path& path) {
+    return prompt && (path.extra_delay != 0 || path.throttle != 0 || path.bottleneck != nullptr);
+  };
+  const auto counts = [&](const Computer& one) {
+    return is_usable(one) && !(prompt && pace(one).since() == kEndOfTime);
+  };
   const auto is_cut = [&](const Computer& a, const Computer& b) {
     const Path& there = site_.network.path(a.station, b.station);
     const Path& back = site_.network.path(b.station, a.station);
-    return there.cuts + there.dead_links + back.cuts + back.dead_links != 0;
+    return there.cuts + there.dead_links + back.cuts + back.dead_links != 0 || is_slow(there) ||
+           is_slow(back);
   };
   std::vector<std::size_t> component(site_.computers.size(), kAlone);
   for (const Computer& root : site_.computers) {
-    if (!is_usable(root) || component[root.index()] != kAlone) continue;
+    if (!counts(root) || component[root.index()] != kAlone) continue;
     component[root.index()] = root.index();
     for (std::vector<const Computer*> pending{&root}; !pending.empty();) {
       const Computer& from = *pending.back();
@@ -35,7 +42,7 @@ std::vector<std::size_t> Health::components() {
       const Topology topology(layout, from.machine(), from.tuning.network.shape);
       for (const Computer& to : site_.computers) {
         if (component[to.index()] != kAlone || !topology.is_neighbour(to.machine())) continue;
-        if (!is_usable(to) || is_cut(from, to)) continue;
+        if (!counts(to) || is_cut(from, to)) continue;
         component[to.index()] = root.index();
         pending.push_back(&to);
       }
@@ -85,12 +92,14 @@ void Health::survey() {
     sides_ = std::move(now);
     sides_since_ = site_.timeline.now();
   }
-  const std::vector<std::size_t> component = components();
-  joined_since_.resize(count);
-  for (std::size_t a = 0; a < count; ++a) {
-    joined_since_[a].resize(count, kEndOfTime);
-    for (std::size_t b = 0; b < count; ++b) {
-      follow(joined_since_[a][b], component[a] != kAlone && component[a] == component[b]);
+  for (const bool prompt : {false, true}) {
+    const std::vector<std::size_t> component = components(prompt);
+    auto& since = prompt ? promptly_joined_since_ : joined_since_;
+    since.resize(count);
+    for (std::size_t a = 0; a < count; ++a) {
+      since[a].resize(count, kEndOfTime);
+      for (std::size_t b = 0; b < count; ++b)
+        follow(since[a][b], component[a] != kAlone && component[a] == component[b]);
     }
   }
   // A computer of a large fleet may ask nothing for as long as a cut lasts.
@@ -109,10 +118,10 @@ void Health::notice(const Computer& computer) {
 
 void Health::backdate() {
   outnumbered_at_.clear();
-  for (auto& row : joined_since_) {
-    for (Time& since : row) {
-      if (since != kEndOfTime) since = -kRecovery;
-    }
+  for (auto* table : {&joined_since_, &promptly_joined_since_}) {
+    for (auto& row : *table)
+      std::ranges::replace_if(
+          row, [](Time since) { return since != kEndOfTime; }, -kRecovery);
   }
 }
 
@@ -123,6 +132,17 @@ bool Health::joined(const Computer& a, const Computer& b, Time instant) {
 bool Health::in_view(const Lifetime& life, const Computer& from, Time instant) {
   return life.lively_since <= instant && joined(*life.computer, from, instant) &&
          placement(life.worker).since() <= instant - kRecovery;
+}
+
+bool Health::in_plain_sight(const Lifetime& life, Time instant) {
+  const Computer& home = *life.computer;
+  const auto count = std::ranges::count_if(site_.computers, [&](const Computer& other) {
+    const MachineEntry* entry = home.in_force().machine(other.machine());
+    return entry != nullptr && !entry->retired &&
+           promptly_joined_since_[home.index()][other.index()] <= instant - kRecovery;
+  });
+  return life.lively_since <= instant && placement(life.worker).since() <= instant - kRecovery &&
+         std::cmp_greater(2 * count, home.in_force().machines_in_service());
 }
 
 bool Health::has_left(const Lifetime& life) const {

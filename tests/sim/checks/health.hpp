@@ -58,6 +58,8 @@ class Health {
   Peace& queue(WorkerId worker) { return queues_[worker]; }
   // Spoilt by slow links, since any route may cross one.
   Peace& speed() { return speed_; }
+  // Spoilt besides that for each computer that is itself slow: its agent, or all ways to it.
+  Peace& pace(const Computer& computer) { return paces_[computer.index()]; }
   // Spoilt while it is full, fails, hangs or is slow.
   Peace& disk(const Computer& computer) { return disks_[computer.index()]; }
   // Spoilt by damage to spill files.
@@ -112,6 +114,9 @@ class Health {
   // Whether the two are joined, and the incarnation has been the worker's only one, and lively
   // since `instant`.
   [[nodiscard]] bool in_view(const Lifetime& life, const Computer& from, Time instant);
+  // The same from any machine whose answer is reliable, whatever ails that one or its relays: the
+  // worker's own machine has been promptly joined to most, from `kRecovery` before `instant`.
+  [[nodiscard]] bool in_plain_sight(const Lifetime& life, Time instant);
   // Whether any computer's fleet file has moved or retired the worker since this incarnation.
   [[nodiscard]] bool has_left(const Lifetime& life) const;
 
@@ -121,7 +126,8 @@ class Health {
     return entry != nullptr && !entry->retired && joined(a, b, instant);
   }
   [[nodiscard]] bool is_usable(const Computer& computer);
-  [[nodiscard]] std::vector<std::size_t> components();
+  // If `prompt`, of the computers and links that are not slow.
+  [[nodiscard]] std::vector<std::size_t> components(bool prompt);
   [[nodiscard]] std::vector<std::size_t> sides() const;
 
   Site& site_;
@@ -131,6 +137,7 @@ class Health {
   std::vector<std::size_t> sides_;
   Time sides_since_ = 0;
   std::vector<std::vector<Time>> joined_since_;
+  std::vector<std::vector<Time>> promptly_joined_since_;
   std::map<std::size_t, Time> stepped_at_;
   std::map<std::size_t, Time> outnumbered_at_;
   std::set<std::weak_ptr<Mapping>, std::owner_less<>> views_;
@@ -138,6 +145,7 @@ class Health {
   std::map<std::size_t, std::set<Time>> agent_starts_;
   std::map<std::size_t, Time> doubts_clock_until_;
   std::map<std::size_t, Peace> standings_;
+  std::map<std::size_t, Peace> paces_;
   std::map<std::size_t, Peace> disks_;
   std::map<std::size_t, Peace> spills_;
   std::map<WorkerId, Peace> placements_;

@@ -45,6 +45,7 @@ void Judge::after_step(Computer& computer) {
   states.notice_fleet(computer);
   records.after_step(computer);
   notice_clocks(computer);
+  answers.after_step(computer);
   if (computer.agent()->metrics().malformed_input != 0) {
     violate("malformed", "the agent on c{} could not read what honest peers wrote",
             computer.index());

@@ -65,8 +65,15 @@ const Reliance::Moment* Reliance::before(const Ranking& ranking) const {
 }
 
 std::vector<const Reliance::Note*> Reliance::nameable(const Questioner& asker,
-                                                      const FreshestOptions& options, WorkerId q,
-                                                      const Moment* then) {
+                                                      const FreshestOptions& options,
+                                                      const Freshest& answer, const Moment* then) {
+  const WorkerId q = answer.subject;
+  const auto is_dated = [](const Ranking& one) {
+    return one.empty() || one[0].feed_age.count() < kRecovery;
+  };
+  // Trouble of the asker's own is then no excuse.
+  const bool is_bound =
+      answer.coverage.reliable && is_dated(answer.holders) && is_dated(answer.readers);
   std::vector<const Note*> notes;
   if (then == nullptr) return notes;
   const Moment& moment = *then;
@@ -78,7 +85,8 @@ std::vector<const Reliance::Note*> Reliance::nameable(const Questioner& asker,
                             health_.joined(*note.life->computer, asker.computer, moment.at);
     if (p != q && (asker.life == nullptr || p != asker.life->worker) &&
         std::ranges::count(options.exclude, p) == 0 &&
-        (has_stayed || health_.in_view(*note.life, asker.computer, moment.at))) {
+        (has_stayed || health_.in_view(*note.life, asker.computer, moment.at) ||
+         (is_bound && health_.in_plain_sight(*note.life, moment.at)))) {
       notes.push_back(&note);
     }
   }
@@ -89,7 +97,7 @@ std::vector<const Reliance::Note*> Reliance::nameable(const Questioner& asker,
 void Reliance::check_winner(const Questioner& asker, const FreshestOptions& options,
                             const Freshest& answer, Incarnation about, const Moment* then) {
   const WorkerId q = answer.subject;
-  for (const Note* note : nameable(asker, options, q, then)) {
+  for (const Note* note : nameable(asker, options, answer, then)) {
     const Stamp known = note->row[q];
     if (!known.known() || (about != 0 && known.incarnation != about)) continue;
     ++(answer.coverage.reliable ? tally_.reliable_holders : tally_.holders_in_view);
@@ -109,7 +117,7 @@ void Reliance::check_reader(const Questioner& asker, const FreshestOptions& opti
        health_.placement(answer.subject).since() > timeline_.now() - kRecovery)) {
     return;
   }
-  for (const Note* note : nameable(asker, options, answer.subject, then)) {
+  for (const Note* note : nameable(asker, options, answer, then)) {
     const auto read = note->read.find(subject);
     if (read == note->read.end()) continue;
     ++tally_.reliable_readers;

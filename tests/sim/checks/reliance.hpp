@@ -42,7 +42,7 @@ class Reliance {
   [[nodiscard]] const Moment* before(const Ranking& ranking) const;
   // Of those who knew something then, and could have been named ever since.
   std::vector<const Note*> nameable(const Questioner& asker, const FreshestOptions& options,
-                                    WorkerId q, const Moment* then);
+                                    const Freshest& answer, const Moment* then);
   void check_winner(const Questioner& asker, const FreshestOptions& options, const Freshest& answer,
                     Incarnation about, const Moment* then);
   void check_reader(const Questioner& asker, const FreshestOptions& options, const Freshest& answer,

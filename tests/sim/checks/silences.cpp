@@ -170,6 +170,7 @@ void Silences::ask(const Questioner& asker) {
   check_usable(asker, life.coverage, state.coverage);
   check_modest(asker, life.coverage);
   check_one_side(asker.computer, life.coverage);
+  check_evidence(asker.computer);
   tally_.silences_in_view += life.coverage.reliable_in_view && !life.coverage.reliable ? 1 : 0;
   for (const WorkerEntry& worker : asker.computer.in_force().workers) {
     if (worker.retired) {
@@ -182,6 +183,32 @@ void Silences::ask(const Questioner& asker) {
     check_state_flag(asker, worker.id, find_flag(state, worker.id),
                      state.coverage.reliable_in_view);
     check_ages(asker, worker.id);
+  }
+}
+
+void Silences::after_step(const Computer& here) {
+  Time& checked_at = checked_at_[here.index()];
+  if (timeline_.now() - checked_at < kTick / 2) return;
+  checked_at = timeline_.now();
+  check_evidence(here);
+}
+
+// Nothing that ails the asker or a relay excuses these, at the usual threshold or the least.
+void Silences::check_evidence(const Computer& here) {
+  if (!here.view() || health_.standing(here).since() == kEndOfTime) return;
+  for (const Time threshold : {kSilence, Evidence::kLeastThreshold}) {
+    const Silent answer =
+        ViewReader(*here.view(), nullptr).silent(Duration(threshold), Silence::life, here.now());
+    if (!answer.coverage.reliable) continue;
+    ++tally_.on_evidence;
+    for (const Presence& flag : answer.workers) {
+      const Lifetime* life = lives_.current(flag.worker);
+      if (flag.cause != Cause::machine_unheard || life == nullptr ||
+          !health_.in_plain_sight(*life, timeline_.now() - kSilence))
+        continue;
+      violate("no evidence", "c{} reliably lists {} at {:.1f} s, though most hear its machine",
+              here.index(), life->label(), seconds(threshold));
+    }
   }
 }
 

@@ -21,6 +21,7 @@ class Silences {
       : timeline_(timeline), tally_(tally), lives_(lives), health_(health) {}
 
   void ask(const Questioner& asker);
+  void after_step(const Computer& here);
 
  private:
   // A watch that has followed one view from its start, and the last change of each worker.
@@ -46,6 +47,7 @@ class Silences {
   void check_skip(const Questioner& asker, Watcher& watcher, const Change& before,
                   const Change& change) const;
   void check_end_is_told(const Questioner& asker, WorkerId q, bool reliable);
+  void check_evidence(const Computer& here);
   void check_ages(const Questioner& asker, WorkerId q);
   [[nodiscard]] bool is_in_doubtful_pair(const Computer& here) const;
   void check_usable(const Questioner& asker, const Coverage& life, const Coverage& state);
@@ -64,6 +66,7 @@ class Silences {
   Lives& lives_;
   Health& health_;
   std::map<std::shared_ptr<Mapping>, Watcher> watchers_;
+  std::map<std::size_t, Time> checked_at_;
   std::map<std::size_t, Time> unreliable_since_;  // By computer.
   std::map<std::size_t, Time> blind_since_;       // The same for `reliable_in_view`.
 };

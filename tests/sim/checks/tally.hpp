@@ -12,7 +12,7 @@
   X(dropped) X(expired_rows) X(made_up_pauses) X(claims) X(holders) X(readers) X(ages) \
   X(listed_for_state) X(reliable_holders) X(reliable_readers) X(calm_answers) \
   X(silences_in_view) X(holders_in_view) X(calm_answers_in_view) X(deaf_answers) X(keepers) \
-  X(sides) \
+  X(sides) X(on_evidence) \
   X(fresh_keepers) X(fetched) X(out_of_reach) X(survivors) X(entries) X(flagged) X(not_flagged) \
   X(causes) X(changes) X(runners_up) X(unheard) X(fresh_holders) X(last_readers) X(fresh_cells) \
   X(resumes) X(resumes_beside_old) X(saves_beside_new) X(evictions) X(delivered) \

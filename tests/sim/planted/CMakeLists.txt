@@ -131,6 +131,7 @@ hearsay_expect_caught(reply_to_predecessor reply --machines 1 --faults kill_work
 hearsay_expect_caught(ended_reader_learns overstated --faults kill_worker)
 hearsay_expect_caught(void_everything "needless failure" --machines 1 --faults stop_reading)
 hearsay_expect_caught(busy_ignored "false flag" --machines 2 --faults busy_worker)
+hearsay_expect_caught(asker_convicts "no evidence" --machines 5 --faults lose_packets)
 hearsay_expect_caught(leak memory)
 hearsay_expect_caught(no_relaying "stale freshest" --machines 3 --faults cut_pair)
 hearsay_expect_caught(news_revives "missed flag")

@@ -137,6 +137,9 @@ s/if \(!has_row_here\(resident\)\) continue;/&\nif (PLANTED("agent_teaches")) re
 s/row\.covers\(kept\[index\]\)/(& || PLANTED("any_base_will_do"))/
 s/base->row\(\)\.covers\(progress\.sample\)/(& || PLANTED("any_base_is_recent"))/
 
+# in protocol/liveness/absences.cpp
+s/if \(is_given_up\(machine, routes\)/& || PLANTED("asker_convicts")/
+
 # in protocol/liveness/roster.cpp
 s/signs\.alive_at = started \? .*/&\nif (PLANTED("news_revives") \&\& report.machine_heard_at - signs.alive_at > 3 * kSecond \/ 2) signs.alive_at = report.machine_heard_at;/
 s/\.hears_most = hears_most/& \&\& (!PLANTED("one_bit_for_all") || heard == std::ssize(machines_))/

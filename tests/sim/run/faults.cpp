@@ -179,6 +179,28 @@ void Faults::slow_link() {
   });
 }
 
+// On the way to one machine. TCP makes that a stall of each link by itself, of a timeout or
+// several.
+void Faults::lose_packets() {
+  const Computer& victim = any_computer();
+  const Time duration = any_duration();
+  timeline_.trace("c{} loses packets for {:.3f}", victim.index(), seconds(duration));
+  for (const Computer& other : cluster_.site.computers) {
+    for (Time at = 0, stall = 0; &other != &victim; at += stall + random_.between(0, kSecond / 5)) {
+      stall = random_.pick<Time>({200, 200, 600, 1400}) * kMillisecond;
+      if (at + stall > duration) break;
+      timeline_.after(at, [this, &other, &victim, stall] {
+        if (healed_) return;
+        network_.path(other.station, victim.station).held = true;
+        undo_after(stall,
+                   [this, &other, &victim] { network_.release(other.station, victim.station); });
+      });
+    }
+  }
+  spoil(health_.pace(victim), duration);
+  spoil(health_.speed(), duration);
+}
+
 void Faults::bottleneck() {
   const auto is_near = [sides = random_.next()](const Station& station) {
     return (sides >> station.index % 64 & 1) != 0;

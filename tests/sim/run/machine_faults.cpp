@@ -101,8 +101,25 @@ void Faults::starve_agents() {
     if (only != nullptr && only != &computer) continue;
     computer.processor.thousandths = thousandths;
     undo_after(duration, [&computer] { computer.processor.thousandths = 0; });
+    spoil(health_.pace(computer), duration);
   }
   spoil(health_.speed(), duration);
+}
+
+// Each runs for 10 ms in about 900, as under a tight quota. So it keeps its links, and relays late.
+void Faults::throttle_third() {
+  const Time duration = 2 * any_duration();
+  for (Computer& computer : cluster_.site.computers) {
+    if (cluster_.scrapped(computer) || !random_.one_in(3)) continue;
+    for (Time at = 0, stall = 0; at + stall < duration; at += stall + 10 * kMillisecond) {
+      stall = random_.between(650, 1150) * kMillisecond;
+      timeline_.after(at, [this, &computer, stall] {
+        if (healed_) return;
+        freeze_agent(computer, stall);
+        health_.survey();
+      });
+    }
+  }
 }
 
 void Faults::power_cycle(Computer& computer, Time downtime) {

@@ -34,6 +34,8 @@ namespace hearsay::sim {
   X(stall_agent, 0)          \
   X(pause_machine, 1)        \
   X(starve_agents, 2)        \
+  X(throttle_third, 0)       \
+  X(lose_packets, 0)         \
   X(power_loss, 3)           \
   X(blackout, 1)             \
   X(lose_most, 0)            \
