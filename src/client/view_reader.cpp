@@ -169,7 +169,7 @@ Claim ViewReader::knows_publicly(WorkerId p, WorkerId q, Time now) const {
 }
 
 Coverage ViewReader::coverage(Time now) const {
-  const Pulse pulse = view_.header->pulse.load();
+  const Pulse pulse = view_.pulse();
   Coverage coverage = coverage_of(pulse, now);
   const Time threshold = view_.header->silence_threshold.load(std::memory_order_relaxed);
   await_word_unless(coverage, view_.evidence(pulse).covers(now, threshold));
@@ -178,7 +178,7 @@ Coverage ViewReader::coverage(Time now) const {
 
 [[gnu::flatten]] Silent ViewReader::silent(Duration threshold, Silence kind, Time now) const {
   threshold = std::max(threshold, Duration(0));
-  const Pulse pulse = view_.header->pulse.load();
+  const Pulse pulse = view_.pulse();
   Silent answer{.workers = {}, .coverage = coverage_of(pulse, now)};
   const Time as_of = pulse.as_of(now);
   const Evidence evidence = view_.evidence(pulse);
@@ -241,14 +241,14 @@ bool ViewReader::lists_all_elsewhere(std::span<const Presence> listed, Time now)
 Presence ViewReader::presence(WorkerId q, Time now) const {
   if (q >= view_.column_count()) return presence_of_stranger(q);
   const Life life = current_life(view_, asker_, q);
-  const Cause cause = cause_of(life, view_.header->pulse.load().as_of(now), now,
+  const Cause cause = cause_of(life, view_.pulse().as_of(now), now,
                                view_.header->silence_threshold.load(std::memory_order_relaxed));
   return presence_of(view_, q, life, cause, now);
 }
 
 KnownBy ViewReader::known_by(std::span<const WorkerId> group, WorkerId q, Time now) const {
   // It goes by nobody's silence, and its `age` admits late word.
-  const Coverage own = coverage_of(view_.header->pulse.load(), now);
+  const Coverage own = coverage_of(view_.pulse(), now);
   KnownBy answer{.least = {}, .most = {}, .lagging = {}, .coverage = own, .age = {}};
   std::vector<std::pair<Stamp, WorkerId>> cells;
   cells.reserve(group.size());
@@ -279,7 +279,7 @@ KnownBy ViewReader::known_by(std::span<const WorkerId> group, WorkerId q, Time n
 }
 
 Status ViewReader::status(Time now) const {
-  const Pulse pulse = view_.header->pulse.load();
+  const Pulse pulse = view_.pulse();
   Status status;
   status.machine = static_cast<MachineId>(view_.header->machine);
   status.state = now - pulse.beat < kHeardWithin ? pulse.state : AgentState::stopped;

@@ -197,7 +197,8 @@ struct Pulse {
   [[nodiscard]] Doubt doubt(Time now) const {
     if (state != AgentState::running || now - beat >= kAgentOverdue || listened_until != 0)
       return Doubt::own_agent;
-    return hears_most ? Doubt::none : Doubt::minority;
+    if (!hears_most) return Doubt::minority;
+    return has_later_doubt ? Doubt::awaited : Doubt::none;
   }
 };
 
@@ -374,10 +375,14 @@ struct ViewHeader {
   ClockCheck clock_check;
   SharedBits<kMaxMachines> refusing_logs;  // Their disks, by each one's own last word.
   std::atomic<Time> evidence_until;
-  std::atomic<Time>
-      evidence_beat;  // Stored before each pulse, except by an earlier release's agent.
+  // Stored before each pulse, except by an earlier release's agent.
+  std::atomic<Time> evidence_beat;
+  // The last pulse whose `has_later_doubt` is only for workers that do not know of `Evidence`.
+  std::atomic<Time> evidence_doubt_beat;
+  // The part of `hidden_time` that a neighbour's clock has proven: see `HiddenPauses`.
+  std::atomic<Time> proven_time;
 
-  std::array<std::uint64_t, 378> spare;  // For later releases.
+  std::array<std::uint64_t, 376> spare;  // For later releases.
 };
 
 // Finds the parts of a mapped view, whose header must be ready.
@@ -438,6 +443,12 @@ class View {
     if (span < ClockCheck::kLasts) return 0;
     const Pulse pulse = header->pulse.load();
     return pulse.machines > 1 && pulse.beat <= header->clock_check.beat.load() ? span : 0;
+  }
+  // For a reader that weighs the evidence itself.
+  [[nodiscard]] Pulse pulse() const {
+    Pulse pulse = header->pulse.load();
+    pulse.has_later_doubt &= header->evidence_doubt_beat.load() != pulse.beat;
+    return pulse;
   }
   // Read it after that pulse, and before the workers.
   [[nodiscard]] Evidence evidence(const Pulse& pulse) const {

@@ -11,7 +11,7 @@ inline bool is_pulse_inherited(const Context& context) {
 
 // What this agent itself has heard. Clients may go by the last one's word, but it must not.
 inline Pulse own_pulse(const Context& context) {
-  const Pulse shown = context.view.header->pulse.live();
+  const Pulse shown = context.view.pulse();
   if (!is_pulse_inherited(context)) return shown;
   return {.beat = context.now,
           .listened_until = shown.beat,

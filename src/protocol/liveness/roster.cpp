@@ -563,7 +563,10 @@ void Roster::tick(AgentState state, std::int32_t pid) {
   Pulse pulse = context_.view.header->pulse.live();
   // Until it is overdue, the last agent's pulse is as true as if that one had only stalled.
   if (listened_until_ == 0 || !is_pulse_inherited(context_) ||
-      !pulse.is_reliable_in_view(context_.now)) {
+      !context_.view.pulse().is_reliable_in_view(context_.now)) {
+    const bool awaits_word = !absences_.evidence().covers(
+        context_.now + kTick, context_.fleet.settings.silence_threshold.count());
+    if (awaits_word) context_.view.header->evidence_doubt_beat.store(context_.now);
     context_.view.header->evidence_until.store(absences_.evidence().until);
     context_.view.header->evidence_beat.store(context_.now);
     pulse = {.beat = context_.now,
@@ -572,7 +575,8 @@ void Roster::tick(AgentState state, std::int32_t pid) {
              .machines = static_cast<std::uint32_t>(machines_.size()),
              .pid = pid,
              .hears_most = hears_most,
-             .hears_any = hears_any};
+             .hears_any = hears_any,
+             .has_later_doubt = awaits_word};
   }
   pulse.state = state;
   context_.view.header->pulse.store(pulse);
