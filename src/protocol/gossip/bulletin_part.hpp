@@ -24,6 +24,8 @@ constexpr std::size_t index_of(Topic topic) { return static_cast<std::size_t>(to
 struct BulletinHead {
   static constexpr unsigned kUrgent = 1;
   static constexpr unsigned kRoll = 2;
+  // A roll that names every neighbour which its machine misses. An earlier release's names none.
+  static constexpr unsigned kTestifies = 4;
 
   MachineId origin = 0;
   Edition edition;
@@ -74,6 +76,7 @@ struct Source {
   Time slack = 0;       // It is at most this much too early.
   bool is_roll = false;
   Dating beat;  // A roll's: its machine's latest, which may be before it or long after.
+  bool testifies = false;
 };
 
 // The two ends of one topic's sections.

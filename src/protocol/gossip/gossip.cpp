@@ -42,9 +42,13 @@ Source Gossip::source_of_roll(MachineId machine) const {
   const Origin& origin = origins_[machine];
   const Dating written = origin.roll_dating.written;
   const Dating beat = beats_.latest(machine);
-  return {machine,    origin.roll_edition,
-          written.at, origin.roll_dating.slack,
-          true,       {beat.at, std::ranges::max(written, beat, {}, &Dating::at).transit}};
+  return {.machine = machine,
+          .edition = origin.roll_edition,
+          .written_at = written.at,
+          .slack = origin.roll_dating.slack,
+          .is_roll = true,
+          .beat = {beat.at, std::ranges::max(written, beat, {}, &Dating::at).transit},
+          .testifies = origin.testifies};
 }
 
 void Gossip::put_owed(Link& link) {
@@ -79,7 +83,8 @@ void Gossip::write(bool is_roll) {
     hurried_ = false;
   }
   if (!context_.ready()) return;
-  start_body((urgent ? BulletinHead::kUrgent : 0) | (is_roll ? BulletinHead::kRoll : 0));
+  start_body((urgent ? BulletinHead::kUrgent : 0) |
+             (is_roll ? BulletinHead::kRoll | BulletinHead::kTestifies : 0));
   bool is_needed = !is_roll || now >= restate_at_;
   for (const Topic topic : kOrder) {
     section_.clear();
@@ -160,6 +165,7 @@ void Gossip::on_bulletin(Link& link, Reader& in) {
   if (is_roll) {
     note_word_of(machine);
     keep_roll(machine, edition, dating, body);
+    origins_[machine].testifies = (flags & BulletinHead::kTestifies) != 0;
     beats_.note(machine, {dating.beat, dating.written.transit}, link.dimension);
     if (was_asked_for) beats_.hurry(machine);
     source = source_of_roll(machine);

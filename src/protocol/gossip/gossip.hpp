@@ -41,6 +41,7 @@ class Gossip {
     Edition roll_edition;
     BulletinDating roll_dating;
     std::vector<std::byte> roll;
+    bool testifies = false;
   };
 
   void on_bulletin(Link& link, Reader& in);

@@ -39,24 +39,20 @@ Absences::Absences(const Context& context) : context_(context), reviewed_at_(con
 }
 
 void Absences::put(Buffer& out) const {
+  if (!misses_any()) return;
   const std::vector<MachineId>& misses = entries_[context_.self].misses;
   out.varint(misses.size());
   for (const MachineId machine : misses) out.varint(machine);
 }
 
-void Absences::take(MachineId machine, Reader& in) {
+void Absences::take(MachineId machine, bool testifies, Reader* in) {
   Entry& entry = entry_for(entries_, machine);
-  entry.testifies = true;
-  entry.misses.resize(in.below(kMostMissed + 1));
-  for (MachineId& missed : entry.misses) missed = take_machine(in);
-  if (!in.ok()) entry.misses.clear();
+  entry.testifies = testifies;
+  entry.misses.resize(in != nullptr ? in->below(kMostMissed + 1) : 0);
+  if (in == nullptr) return;
+  for (MachineId& missed : entry.misses) missed = take_machine(*in);
+  if (!in->ok()) entry.misses.clear();
   std::ranges::sort(entry.misses);
-}
-
-void Absences::take_none(MachineId machine) {
-  Entry& entry = entry_for(entries_, machine);
-  entry.testifies = false;
-  entry.misses.clear();
 }
 
 bool Absences::is_late(MachineId machine) const {

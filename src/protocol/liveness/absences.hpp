@@ -21,11 +21,11 @@ class Absences {
   // Call each tick, with the machines that are not retired.
   void review(const Roster& roster, const Routes& routes, std::span<const MachineId> machines);
 
-  // This machine's testimony, for its roll.
+  // This machine's testimony, for its roll. It takes no bytes unless it misses any.
+  [[nodiscard]] bool misses_any() const { return !entries_[context_.self].misses.empty(); }
   void put(Buffer& out) const;
-  void take(MachineId machine, Reader& in);
-  // Its roll is of a release that says nothing of its neighbours.
-  void take_none(MachineId machine);
+  // `in` is null if that machine names none.
+  void take(MachineId machine, bool testifies, Reader* in);
 
   [[nodiscard]] bool is_gone(MachineId machine) const { return gone_[machine]; }
   [[nodiscard]] Evidence evidence() const { return evidence_; }

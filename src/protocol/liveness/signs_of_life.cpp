@@ -10,13 +10,13 @@ namespace {
 
 constexpr std::uint64_t kCountLimit = std::uint64_t{1} << 32;
 constexpr Time kQueueSettles = 500 * kMillisecond;
-// Flags, which follow the signs.
+// Flags, which follow the signs if any is set.
 constexpr unsigned kIsNewBoot = 1;
 constexpr unsigned kDiskFails = 2;
 constexpr unsigned kHasLostCopies = 4;
 constexpr unsigned kIsVoteless = 8;
 constexpr unsigned kRefusesLogs = 16;
-constexpr unsigned kTestifies = 32;  // The neighbours that it misses follow.
+constexpr unsigned kMissesAny = 32;  // Those neighbours follow.
 
 std::vector<WorkerId> take_workers_of(std::map<WorkerId, MachineId>& homes, MachineId machine) {
   std::vector<WorkerId> workers;
@@ -100,8 +100,9 @@ bool SignsOfLife::put(bool is_roll, Buffer& out) {
   // It speaks of this moment, so its end needs no new roll.
   const bool is_new_boot =
       context_.identity.run == 1 && first_start_at_ > context_.now - kNewBootFor;
-  put_life_section(out, context_.now, roll_.bytes(), signs_.bytes(),
-                   flags | kTestifies | (is_new_boot ? kIsNewBoot : 0));
+  put_life_section(
+      out, context_.now, roll_.bytes(), signs_.bytes(),
+      flags | (roster_.absences().misses_any() ? kMissesAny : 0) | (is_new_boot ? kIsNewBoot : 0));
   roster_.absences().put(out);
   gist_.byte(flags);
   roster_.absences().put(gist_);
@@ -234,8 +235,7 @@ void SignsOfLife::take(const Source& source, Reader& in) {
   const Bytes roll = in.sized();
   const Reader signs(in.sized());
   const unsigned flags = in.empty() ? 0 : in.byte();
-  Absences& absences = roster_.absences();
-  (flags & kTestifies) != 0 ? absences.take(machine, in) : absences.take_none(machine);
+  roster_.absences().take(machine, source.testifies, (flags & kMissesAny) != 0 ? &in : nullptr);
   if (!in.ok()) return;
   if ((flags & kIsNewBoot) != 0) roster_.note_new_boot(machine, source.written_at);
   context_.voteless[machine] = (flags & kIsVoteless) != 0;
