@@ -13,11 +13,13 @@ using Level = std::uint16_t;
 inline constexpr Level kFirstLevel = 7;
 // Whatever an agent of level 7 could not read is written only from this one on.
 inline constexpr Level kLevel8 = 8;
+// Likewise for an agent of level 8.
+inline constexpr Level kLevel9 = 9;
 
 // What an agent can read and write. Only tests have others than these.
 struct Levels {
   Level oldest = 7;
-  Level newest = 8;
+  Level newest = 9;
   Level founding = newest;  // Of a fleet that this agent founds.
 
   // Whether `who`, which has these, can run in a fleet at that level. Fails with `incompatible`.

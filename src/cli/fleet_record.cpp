@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "base/levels.hpp"
 #include "cli/confirmation.hpp"
 #include "client/applying.hpp"
 #include "fleet/lag.hpp"
@@ -247,6 +248,13 @@ Exit finalize(const ViewOptions& options) {
   // Until it has the record, an agent shows the oldest level.
   comes_to(*agent, 3s, [](const Status& status) { return status.metric("record_entry") != 0; });
   const std::uint64_t before = agent->status().metric("fleet_level");
+  const std::uint64_t level = agent->status().metric("newest_level");
+  // An old agent among its like would find nothing to do.
+  if (level < Levels().newest) {
+    throw Failure(Exit::no, fmt::format("this machine's agent ends at level {}, and this program "
+                                        "has level {}: first upgrade every agent",
+                                        level, Levels().newest));
+  }
   const Time began = names.agent().view.view().time_at(os::now());
   const Result<> raised = os::retry_until(os::time_after(5s), Errc::no_agent, [&] {
     return apply(names.agent().view, {.wish = ApplicationForm::Wish::finalize, .began = began});
@@ -254,7 +262,6 @@ Exit finalize(const ViewOptions& options) {
   if (!raised && raised.error().code == Errc::bad_config)
     throw Failure(Exit::no, raised.error().detail);
   must(raised);
-  const std::uint64_t level = agent->status().metric("newest_level");
   comes_to(*agent, 3s, [&](const Status& status) { return status.metric("fleet_level") == level; });
   fmt::print("The fleet is {} at level {}.\n", level != before ? "now" : "already", level);
   return Exit::ok;

@@ -86,7 +86,8 @@ def test_what_0_4_saved_is_fetched_whole_and_sure(shell):
 
 SAVED = {"w0": b"latest", "w1": b"", "w2": bytes(range(256)) * 20}
 WITH_JOB = SAVED | {"job": b"of job"}
-SAVED_BY = {"0.4.0": SAVED, "record-1": WITH_JOB, "3cb2bf44": WITH_JOB}
+SAVED_BY = {"0.4.0": SAVED, "record-1": WITH_JOB, "3cb2bf44": WITH_JOB, "0b717b7d": WITH_JOB}
+LOGGED_BY = {"0b717b7d": {"w4": [str(n) for n in range(3000)], "w5": ["before", "after"]}}
 
 
 def unpack_fleet(shell, release, listed="fleet.toml"):
@@ -102,7 +103,9 @@ def unpack_fleet(shell, release, listed="fleet.toml"):
     file.write_text(re.sub("|".join(new), lambda found: new[found[0]], text))
 
 
-def check_all_is_saved(shell, release):
+def check_all_is_saved(shell, release, has_logs=True):
+    for worker, records in LOGGED_BY.get(release, {}).items() if has_logs else ():
+        assert shell.until(f"log read {worker}").splitlines() == records
     for worker, state in SAVED_BY[release].items():
         shell.until(f"fetch {worker}")
         assert shell.last.stdout == state
@@ -117,18 +120,22 @@ def test_a_fleet_starts_by_the_file_key_and_folders_of_a_release(shell, release)
     assert all("empty disk" not in agent.err.read_text() for agent in shell.agents.values())
 
 
-def test_what_level_7_saved_outlasts_the_end_of_the_upgrade_and_a_boot(shell):
-    """Its agents were killed. w0 had saved twice and then moved, and `job` had joined."""
-    unpack_fleet(shell, "3cb2bf44")
+@pytest.mark.parametrize(
+    "release, level, last", [("3cb2bf44", 7, 418744693568026), ("0b717b7d", 8, 18433356182722666)]
+)
+def test_what_a_level_saved_outlasts_the_end_of_the_upgrade_and_a_boot(shell, release, level, last):
+    """Its agents were killed. w0 and w5 had saved and moved, and `job` had joined."""
+    unpack_fleet(shell, release)
     shell.start_agents(*MACHINES)
     shell.wait_until_all_heard()
-    assert shell.json("status")["metrics"]["fleet_level"] == 7
+    assert shell.json("status")["metrics"]["fleet_level"] == level
     shell.until("fleet finalize")
     stop_all(shell)
     shell.start_agents(*MACHINES)
-    check_all_is_saved(shell, "3cb2bf44")
-    assert shell.json("status")["metrics"]["fleet_level"] > 7
-    assert int(shell.json("publish --as w0 next")["stamp"]["incarnation"]) > 418744693568026
+    check_all_is_saved(shell, release)
+    metrics = shell.json("status")["metrics"]
+    assert metrics["fleet_level"] == metrics["newest_level"] > level
+    assert int(shell.json("publish --as w0 next")["stamp"]["incarnation"]) > last
     assert all("damaged" not in agent.err.read_text() for agent in shell.agents.values())
 
 
@@ -141,8 +148,10 @@ def test_the_backups_of_a_release_are_restored_whole(shell, release, backup):
     shell.start_agents(*MACHINES)
     shell.wait_until_all_heard()
     shell.wait_until_founded()
-    shell.run(f"restore {backup}")
-    check_all_is_saved(shell, release)
+    # No line of JSON can hold a log, so such a backup says that it is not whole.
+    lacks_logs = release in LOGGED_BY and backup.endswith(".jsonl")
+    shell.run(f"restore {backup}" + (" --unchecked" if lacks_logs else ""))
+    check_all_is_saved(shell, release, not lacks_logs)
 
 
 @pytest.mark.parametrize("place", [".", "fleet-9c4e02a23a72efdb"])

@@ -88,6 +88,17 @@ TEST_F(Upgrade, EndsOnlyOnceEveryMachineHasTheNewRelease) {
   expect_level(kNew.newest);
 }
 
+TEST_F(Upgrade, ByTwoLevelsTakesBothOrNeither) {
+  constexpr Levels kTwoMore{kFirstLevel, kFirstLevel + 2};
+  for (std::size_t machine = 0; machine < 5; ++machine) install(machine, kTwoMore);
+  install(5, kNew);
+  EXPECT_TRUE(finalize().ends_with("first upgrade or retire m5"));
+  expect_level(kOld.newest);
+  install(5, kTwoMore);
+  EXPECT_EQ(finalize(), "");
+  expect_level(kTwoMore.newest);
+}
+
 TEST_F(Upgrade, DoesNotEndJustAfterAnAgentHasGoneBack) {
   upgrade_all();
   install(5, kOld, 0);

@@ -254,8 +254,12 @@ Registrar::Step Registrar::finalize(Time began) {
     ask_levels();
     return fail(ruling_on({}).error());
   }
+  // The level rises a step at a time. None is taken unless the last could be.
   const RaiseLevel raise{static_cast<Level>(record.level + 1)};
-  if (const std::optional<ChangeRefusal> refusal = refusal_of(record, raise))
+  const RaiseLevel last{std::max(raise.level, context_.tuning.record.levels.newest)};
+  FleetRecord before_last = record;
+  before_last.level = last.level - 1;
+  if (const std::optional<ChangeRefusal> refusal = refusal_of(before_last, last))
     return fail(ruling_on({.kind = ChangeOutcome::Kind::refused, .refusal = *refusal}).error());
   return raise;
 }
@@ -327,12 +331,15 @@ void Registrar::take_up(ApplicationPlace& place, const ApplicationForm& form, St
   if (!record_.hears_enough_witnesses()) return rule(ruling_on({}));
   const std::size_t arrives = form.wish <= ApplicationForm::Wish::take_over ? 1 : 0;
   arrivals_ += arrives;
-  const bool only_prepares = std::holds_alternative<AddMachine>(**step);
+  const auto* raise = std::get_if<RaiseLevel>(&**step);
+  const bool only_prepares =
+      std::holds_alternative<AddMachine>(**step) ||
+      (raise != nullptr && raise->level < context_.tuning.record.levels.newest);
   const auto done = [=, this](const ChangeOutcome& outcome) {
     arrivals_ -= arrives;
     if (outcome.kind != ChangeOutcome::Kind::made) return rule(ruling_on(outcome));
     // The applicant asks again.
-    if (only_prepares) return rule(fail(Errc::no_agent, "a place for it has only just been made"));
+    if (only_prepares) return rule(fail(Errc::no_agent, "only the first step has been taken yet"));
     grant_once_lasting(record_.current().entry, deadline, rule);
   };
   if (form.wish != ApplicationForm::Wish::retire)

@@ -29,7 +29,7 @@ void keep_finalizing(Site& site) {
 
 Levels levels_for(std::uint64_t seed) {
   Levels levels;
-  if (seed % 4 == 0) levels.founding = levels.oldest;
+  if (seed % 4 == 0) levels.founding = seed % 32 < 8 ? levels.oldest : levels.newest - 1;
   return levels;
 }
 
