@@ -23,8 +23,9 @@ class Credit : public testing::Test {
         rig.network.path(computer.station, to.station).delay = 2 * kMillisecond;
     }
     ASSERT_TRUE(rig.boot());
-    ASSERT_TRUE(rig.run_until([&] { return total(&Metrics::fleet_level) == kMachines * Levels().newest; },
-                              20 * kSecond, 20 * kMillisecond));
+    ASSERT_TRUE(
+        rig.run_until([&] { return total(&Metrics::fleet_level) == kMachines * Levels().newest; },
+                      20 * kSecond, 20 * kMillisecond));
     run({}, kSecond);
     dropped = total(&Metrics::segments_dropped);
   }
@@ -100,8 +101,8 @@ TEST(CreditForBulk, DoesNotSpiralDownWhereSegmentsCostMoreThanTheirBytes) {
   rig.computers[0].tuning.network.turn = {.shortest_slice = 0, .longest_slice = 0};
   ASSERT_TRUE(rig.boot());
   Load load(rig);
-  ASSERT_TRUE(rig.run_until([&] { return load.total(&Metrics::fleet_level) == 6 * Levels().newest; },
-                            20 * kSecond));
+  ASSERT_TRUE(rig.run_until(
+      [&] { return load.total(&Metrics::fleet_level) == 6 * Levels().newest; }, 20 * kSecond));
   rig.computers[0].processor.thousandths = 10;
   const std::vector<Load::Flow> flows{{{1, 6}, {0, 1}, 46'000, 0}};
   load.run(flows, 2 * kSecond);
@@ -147,8 +148,8 @@ TEST_P(BesideAStream, AnUrgentMessageWaitsLittleLongerThanTheWireMakesIt) {
   Rig rig(fleet);
   Load load(rig);
   ASSERT_TRUE(rig.boot());
-  ASSERT_TRUE(rig.run_until([&] { return load.total(&Metrics::fleet_level) == 2 * Levels().newest; },
-                            20 * kSecond));
+  ASSERT_TRUE(rig.run_until(
+      [&] { return load.total(&Metrics::fleet_level) == 2 * Levels().newest; }, 20 * kSecond));
   rig.network.divide([](const Station& station) { return station.index == 0; },
                      Bottleneck(kRate, 5 * kMillisecond));
   const Load::Flow stream{{2, 3}, {3, 4}, 1000};

@@ -137,8 +137,11 @@ Registrar::Step Registrar::move(const RecordedWorker& worker, const ApplicationF
 Result<> Registrar::check_is_current(const RecordedWorker* worker,
                                      const ApplicationForm& form) const {
   const bool is_here = is_meant(worker, form) && worker->machine == context_.self;
-  const Latch<Permit>* permit = is_here ? context_.view.permit(worker->id) : nullptr;
-  if (permit != nullptr && permit->load().incarnation == form.incarnation) return {};
+  const Latch<Permit>* place = is_here ? context_.view.permit(worker->id) : nullptr;
+  // The permit keeps its last incarnation while the worker is away, and after it has come back.
+  if (const Permit permit = place != nullptr ? place->load() : Permit();
+      permit.hosted && permit.stay == worker->moves && permit.incarnation == form.incarnation)
+    return {};
   return fail(Errc::evicted, "it has moved, retired or started again");
 }
 
