@@ -103,6 +103,7 @@ Where a later page has superseded all or part of one, the second column names it
 |---|---|
 | [Lives, best holders and other workers' rows](answers-at-scale.md) | [beats](beats.md), [clerks](clerks.md), [pulling-rows](pulling-rows.md) |
 | [Life as beats](beats.md) | |
+| [Reliable only on evidence](evidence.md) | |
 | [One feed for each origin and topic](feeds.md) | |
 | [One way to repair a broadcast](one-repair.md) | [feeds](feeds.md) |
 | [Claims stay with a clerk](clerks.md) | |

@@ -57,7 +57,7 @@ Digests of 340 KiB kept answers about holders and rows, and one channel in 64. E
 | 136 | The load ends. Workers call `close` at 140, and give it 2 s |
 
 **No stamp, age, outcome or fetch that was checked was false, and no message was repeated, reordered or lost in silence.** `memory_bound` held, with its new allowance: recorders reached 34.2 MiB, and agents 181.
-**But ten machines in each run were still behind 32 s after the last kill, and a few of them [called a healthy machine unheard](bugs/starved-asker-lists-healthy-machine.md).**
+**But ten machines in each run were still behind 32 s after the last kill, and a few of them [called a healthy machine unheard](bugs/fixed/starved-asker-lists-healthy-machine.md).**
 
 | Rule | With ticks | Without | What it was |
 |---|---|---|---|

@@ -1,12 +1,12 @@
 # Just after a cut ends, a reliable `silent` lists healthy machines
 
 - Rank: 1
-- State: open
+- State: fixed
 - Found by: an independent tester (a model)
-- Test: none yet
-- Cost: none
+- Test: `OnEvidence.ALesserSideListsNobodyReliablyWhileACutHeals`
+- Cost: a side is reliable a moment later after a cut
 
-## How it shows
+## How it showed
 
 Promise (1, A1; concepts.md: reliable means on the majority side "and up to date", so act on it): an answer about silence or
 holders is right, or not reliable.
@@ -20,8 +20,10 @@ leaves those workers out too, and so reliably names an older holder, reader or k
 
 ## Cause
 
-Cause (read): Roster::tick in src/protocol/liveness/roster.cpp is reliable as soon as it hears a majority. An agent that comes
+Roster::tick in src/protocol/liveness/roster.cpp is reliable as soon as it hears a majority. An agent that comes
 back from a stall or a restart waits for the rest (note_gap, review_gap), but one that comes back from a minority does not.
 Machines whose rolls are unchanged are heard at the first beat, and the others only once their rolls have been asked for and come.
 
-CONTROL=1 stops the asker's agent for as long instead, and so has that wait.
+## Fix
+
+[The rule of evidence](../../evidence.md): a machine whose neighbours are heard again, and do not miss it, is in doubt until its own roll has come. So `silent` and `freshest` are `awaited` until then.

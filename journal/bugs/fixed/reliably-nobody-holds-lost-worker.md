@@ -1,12 +1,12 @@
 # For seconds after a machine dies, a reliable answer can say that nobody holds its workers
 
 - Rank: 1
-- State: open
+- State: fixed
 - Found by: an independent tester (a model)
-- Test: none yet
-- Cost: none
+- Test: `LateProof.NobodyIsNotTheAnswerByACanvassFromBeforeTheSubjectWasLost`
+- Cost: such an answer is `awaited` until a deputy has asked
 
-## How it shows
+## How it showed
 
 Promise (1, A1, A5): an answer about holders is right or not reliable, and lacks nothing that was known or read 2 s before its
 feed_age. An empty answer has no feed_age by which to admit more.
@@ -19,9 +19,11 @@ Seen: for about 6 s, the answer is reliable and names no holder and no reader. A
 
 ## Cause
 
-Cause (read): Judge::prove_none_above in src/client/freshest.cpp accepts any canvass that is still `good_until`, also one from before the
+Judge::prove_none_above in src/client/freshest.cpp accepts any canvass that is still `good_until`, also one from before the
 subject's last sign of life. canvass_lasts in src/protocol/holders/clerk_proofs.cpp makes that three cycles of the clerk's budget, here
 over 20 s. So the answer is wrong until a deputy has got round to this subject, and one with 1,000 workers of its own asks about
 16 at a time (Clerk::most_canvassed). With 200 workers a machine that took 0.25 s.
 
-CONTROL=1 leaves m2's agent running.
+## Fix
+
+Once the subject's machine has been unheard for a second, an empty answer needs a canvass from after the subject's last sign of life. The simulator's fleets are too small for a canvass to last longer than the 2 s that it allows.

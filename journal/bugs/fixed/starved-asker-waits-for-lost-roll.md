@@ -1,12 +1,12 @@
 # A starved machine lists healthy ones behind a stopped relay, in a reliable answer
 
 - Rank: 1
-- State: open
+- State: fixed
 - Found by: an independent tester (a model)
-- Test: none yet
-- Cost: none
+- Test: `OnEvidence.AnAskerThatLacksARollDoesNotListItsMachine`, and the simulator's `no evidence`
+- Cost: an asker in trouble gets `awaited` instead
 
-## How it shows
+## How it showed
 
 Promise (1, A1): an answer about silence is right or not reliable, and trouble elsewhere marks only the entries that it touches.
 This is a second way to the known issue starved-asker-lists-healthy-machine. Which of the two the real machines had is not known.
@@ -26,4 +26,6 @@ src/protocol/gossip/beats.cpp asks for a missing roll after 225 ms plus policy.c
 but 625 ms once the agent sheds work sixteenfold. The ask waits for a turn and its answer for another, and the worker is listed at
 850 ms. All that time the asker has the machine's beats, and knows that it only lacks the roll.
 
-CONTROL=1 leaves the asker its CPU, and stops a neighbour 16 times.
+## Fix
+
+[The rule of evidence](../../evidence.md): past a machine's last word only its neighbours can speak for it. They hear it, so the answer is `awaited`, and a watch is told nothing.

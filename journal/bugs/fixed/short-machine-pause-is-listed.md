@@ -1,12 +1,12 @@
 # With a threshold of 500 ms, a machine's pause of under 300 ms can be listed
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model)
-- Test: none yet
-- Cost: none
+- Test: `OnEvidence.AMachinesShortPauseIsNotListedAtTheLeastThreshold`
+- Cost: such a pause can make an answer `awaited` for up to 0.1 s
 
-## How it shows
+## How it showed
 
 Promise (A14; questions.md, "Silence"): with t and silence_threshold at 500 ms or more, a pause of 300 ms is not listed.
 
@@ -18,8 +18,10 @@ Seen: about a fifth of the pauses are listed as machine_unheard in a reliable an
 
 ## Cause
 
-Cause (read): the last beat is up to 100 ms before the pause, and dates a lively worker's sign a further Steady::kLifeLag,
+the last beat is up to 100 ms before the pause, and dates a lively worker's sign a further Steady::kLifeLag,
 150 ms, earlier (Life::advance_to in src/ipc/life.hpp). 100 + 150 + 300 is over 500, before any hop's wait. Among a
 handful of workers it is rare, since every beat then comes with a restated roll and its exact ages.
 
-CONTROL=1 stops only the workers.
+## Fix
+
+[The rule of evidence](../../evidence.md): neighbours miss a machine after 475 ms, which a pause of 300 ms does not reach. An answer that has the entry is `awaited`, and a watch is told nothing.

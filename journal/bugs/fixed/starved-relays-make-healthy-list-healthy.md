@@ -1,12 +1,12 @@
 # Starved relays make one healthy machine list another, in a reliable answer
 
 - Rank: 1
-- State: open
+- State: fixed
 - Found by: an independent tester (a model)
-- Test: none yet
-- Cost: none
+- Test: `OnEvidence.NoHealthyMachineIsListedWhileAThirdHardlyRuns`, and the simulator's `no evidence` with `throttle_third`
+- Cost: about one poll in a hundred is then `awaited`
 
-## How it shows
+## How it showed
 
 Promise (1, A1): an answer about silence is right or not reliable, and "trouble on other machines marks only the entries that it
 touches". machine_unheard means that the worker's machine is down, cut off or starved. The known issue blames a starved asker.
@@ -27,4 +27,6 @@ it, starved or not, and asks no other for 50 ms plus twice that link's answer_ti
 1219 ms", and the next ask 1,956 ms later. The worker is listed after 850 ms. A build that leaves answer_time out of that
 patience listed none in 171 s.
 
-CONTROL=1 stops the same agents altogether, for 60 s.
+## Fix
+
+[The rule of evidence](../../evidence.md): past a machine's last word only its neighbours can speak for it. They hear it, so the answer is `awaited`, and a watch is told nothing.

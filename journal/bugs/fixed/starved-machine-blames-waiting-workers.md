@@ -1,12 +1,12 @@
 # A starved machine calls workers that wait in `receive` stalled
 
 - Rank: 1
-- State: open
+- State: fixed
 - Found by: an independent tester (a model)
-- Test: none yet
-- Cost: none
+- Test: `OnEvidence.AnAgentThatHardlyRunsBlamesNoWorker`
+- Cost: a worker that really stalls beside a starved agent is `machine_unheard`, not `stalled`
 
-## How it shows
+## How it showed
 
 Promise (1, A13, A15): an answer blames no running worker. One that waits in the library is alive. `stalled` needs its agent to
 have watched for 0.6 s "while running itself", and the workers of a starved machine are `machine_unheard`.
@@ -19,8 +19,11 @@ agent does: in the "0.6 s" for which it has watched them, it has run for under 3
 
 ## Cause
 
-Cause (read): Testimony::watch in src/protocol/liveness/testimony.cpp adds up to two ticks, 50 ms, for each tick, however little
+Testimony::watch in src/protocol/liveness/testimony.cpp adds up to two ticks, 50 ms, for each tick, however little
 of that the agent ran. So twelve ticks make a sure stall, though each came after a stall of the agent's own. The agent outranks
 its workers (os::outrank_workers), so it gets a tick in each period of the quota and they do not. It knows `policy.starved` and
 its own lateness, and heeds neither here.
-It needs the cpu controller of control groups. CONTROL=1 puts only the agent under the quota, for 40 s.
+
+## Fix
+
+A tick that comes over 75 ms after the last counts as no watching at all. It had counted as 50 ms, so an agent that ran for 2 ms in each 100 claimed to have watched for half of the time.

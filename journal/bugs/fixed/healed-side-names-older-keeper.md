@@ -1,12 +1,12 @@
 # Just after a cut ends, a reliable `freshest` names an older keeper
 
 - Rank: 1
-- State: open
+- State: fixed
 - Found by: an independent tester (a model)
-- Test: none yet
-- Cost: none
+- Test: `OnEvidence.ALesserSideListsNobodyReliablyWhileACutHeals`
+- Cost: a side is reliable a moment later after a cut
 
-## How it shows
+## How it showed
 
 Promise (1, A1, A6): an answer about holders is right or not reliable. `freshest` leaves out only keepers that are silent, restarted or
 excluded, and `machines_behind` counts the machines that may have better ones.
@@ -20,7 +20,9 @@ one runs, has held its state for many seconds, and was in touch with the majorit
 
 ## Cause
 
-Cause (read): Roster::tick in src/protocol/liveness/roster.cpp is reliable as soon as a majority is heard. Judge::is_running in
+Roster::tick in src/protocol/liveness/roster.cpp is reliable as soon as a majority is heard. Judge::is_running in
 src/client/freshest.cpp takes the workers of machines whose rolls have yet to come for silent, and Gossip::count_feeds_behind leaves those out.
 
-CONTROL=1 stops the asker's agent for as long instead.
+## Fix
+
+[The rule of evidence](../../evidence.md): a machine whose neighbours are heard again, and do not miss it, is in doubt until its own roll has come. So `silent` and `freshest` are `awaited` until then.

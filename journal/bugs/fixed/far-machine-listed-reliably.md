@@ -1,12 +1,12 @@
 # At a round trip of 2.3 s, a reliable `silent` lists running workers
 
 - Rank: 1
-- State: open
+- State: fixed
 - Found by: an independent tester (a model)
-- Test: none yet
-- Cost: none
+- Test: `OnEvidence.AFarMachineIsNotMissedWithinARoundTrip`
+- Cost: a far machine's loss takes a further round trip to prove
 
-## How it shows
+## How it showed
 
 Promise (1, A1, A14; questions.md): machine_unheard means down, cut off or starved, and a long round trip gives the doubt `distance`.
 This stages the known issue of this name.
@@ -22,4 +22,7 @@ In between, answers have the doubt `distance`. So the only reliable ones are the
 Cause (read; the part of BBR is inferred from the control): BBR now and then cuts its window to four packets for a round trip, and so
 holds beats back for that long. Life::may_show_life in src/ipc/life.hpp allows for the least transit alone, as if a way that takes
 seconds never held a frame up. One lost packet should do the same under any TCP.
-It needs the kernel's tcp_bbr. CONTROL=1 uses CUBIC, for 60 s.
+
+## Fix
+
+[The rule of evidence](../../evidence.md): a machine is silent only once its neighbours miss it, and they allow a round trip more than its way takes.

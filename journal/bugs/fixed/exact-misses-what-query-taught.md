@@ -1,12 +1,12 @@
 # A reliable `freshest_exact` can lack what a worker had just learned from a question
 
 - Rank: 1
-- State: open
+- State: fixed
 - Found by: an independent tester (a model)
-- Test: none yet
-- Cost: none
+- Test: `LateProof.AnExactAnswerHasWhatAQueryTaughtJustBefore`
+- Cost: a look at each worker's mailbox for each canvass
 
-## How it shows
+## How it showed
 
 Promise (1, A10; observer.hpp): freshest_exact has all that the workers of the answering machines knew when the call began.
 "What a worker learns from [a question] becomes its own knowledge."
@@ -20,9 +20,11 @@ and with one caller (CALLERS=1) never in 281.
 
 ## Cause
 
-Cause (read): Canvasses::put_answer in src/protocol/holders/canvasses_sessions.cpp reads the rows as the agent last absorbed them, and
+Canvasses::put_answer in src/protocol/holders/canvasses_sessions.cpp reads the rows as the agent last absorbed them, and
 only Exchange::tick absorbs what queries taught. It works while the question comes after the answering agent's tick: ticks are aligned,
 and a canvass begins a tick after its ask. But a call also takes any canvass that another's ask began later than itself
 (ViewReader::freshest_exact), and uneven delays shift the ticks.
 
-CONTROL=1 waits 100 ms between the learning and the call.
+## Fix
+
+A machine takes in what queries have taught its workers when a canvass begins there, or its questions come. The simulator missed it since it has one exact question on each machine at a time, and those begin at a tick.

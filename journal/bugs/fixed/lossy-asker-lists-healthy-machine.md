@@ -1,12 +1,12 @@
 # A machine that loses a third of its packets lists healthy machines in a reliable answer
 
 - Rank: 1
-- State: open
+- State: fixed
 - Found by: an independent tester (a model)
-- Test: none yet
-- Cost: none
+- Test: `OnEvidence.AnAskerThatLacksARollDoesNotListItsMachine`, and the simulator's `no evidence` with `lose_packets`
+- Cost: an asker in trouble gets `awaited` instead
 
-## How it shows
+## How it showed
 
 Promise (1, A1): an answer about silence is right or not reliable. The asker's own trouble must not be put down to another machine.
 
@@ -17,7 +17,9 @@ Seen: it stays reliable, and now and then lists a healthy machine's worker as ma
 
 ## Cause
 
-Cause (read): beats come by every link, so most machines stay heard. A roll comes by one, where TCP is backing off, and so may the
+beats come by every link, so most machines stay heard. A roll comes by one, where TCP is backing off, and so may the
 answer to Offers::ask. Roster::tick in src/protocol/liveness/roster.cpp asks only whether a majority is heard.
 
-CONTROL=1 loses none, for 40 s.
+## Fix
+
+[The rule of evidence](../../evidence.md): past a machine's last word only its neighbours can speak for it. They hear it, so the answer is `awaited`, and a watch is told nothing.
