@@ -32,19 +32,30 @@ One timer is left, at the neighbours, since nothing can prove a death. The wait 
 
 | It had | Which showed as | Now |
 |---|---|---|
-| A machine was gone only while its judges said so | 94.7% of polls were usable among 500, with a tenth in stalls of 0.3 to 0.9 s. Neighbours hear a return first, so their retractions overtook the machine's own roll, and for that moment its old word spoilt every answer | What most of all its neighbours said stays true of its own moment, and the evidence reaches that far |
-| Any doubt spoilt every answer | The same | `silent` is in doubt only for an entry that it has |
+| A machine was gone only while its judges said so | 94.7% of polls were usable among 500, with a tenth in stalls of 0.3 to 0.9 s. By reading: neighbours hear a return first, so their retractions overtook the machine's own roll, and for that moment its old word spoilt every answer | What most of all its neighbours said stays true of its own moment, and the evidence reaches that far |
+| Any doubt spoilt every answer | The same. These two were changed together, so which did more was not measured | `silent` is in doubt only for an entry that it has |
 | Unfit judges never counted | By reading: a fleet in which all keep stalling could never see a loss | They decide if there are no others |
 | Testimony of any age | By reading: a judge's old roll could convict a machine that had been heard since | It must be 200 ms later than that machine's last word |
 | A machine with no link state here was gone at once | By reading: a new agent could list it | Not while a machine that is heard has a link to it |
 | Likewise one whose judges all run 0b717b7d | By reading: it left the majority after 200 ms | After 475 ms. That release's faults remain for such a machine |
+| A machine testified only of those that listed it | Seed 7600140: one that listed a dead machine one way kept it in doubt | It also speaks of those that it lists |
 | Two bytes in every roll | | A flag in the head says that a roll testifies, so a calm fleet sends no more than before |
 
 Workers of 0b717b7d get the doubt through `Pulse::has_later_doubt`, for all their answers at once.
 
 ## Results
 
-RESULTS
+In the simulator, one run each on an idle fleet, of which one machine in 25 then loses power. Usable is for healthy askers.
+
+| Machines | Fault | Usable | Healthy listed reliably | All dead listed |
+|---|---|---|---|---|
+| 500 | A tenth stall half of the time, 0.3 to 0.9 s at once | 100% | 0 | 0.96 s |
+| 50 | The same | 100% | 0 | 0.96 s |
+| 50 | The same, 10 to 300 ms at once | 100% | 0 | 0.96 s |
+| 50 | A third run 10 ms in 900 | 98.7% | 0 | 0.96 s |
+| 50 | That, at 0b717b7d | 100% | 1,150 | 0.91 s |
+
+On real processes, an asker that lost 35% of its packets was reliable 98.8% of the time, and never wrong.
 
 ## Costs
 

@@ -94,10 +94,6 @@ class Polled {
     };
     rig.run_until(look, duration, stride);
     polls.flagged_after = std::ranges::max(flagged | std::views::values);
-    if (size > 30)
-      std::cout << fmt::format("usable {:.2f}%, wrong {}, flagged after {:.3f} s\n",
-                               100. * polls.usable / polls.all, polls.wrong,
-                               seconds(polls.flagged_after));  // TEMP
     return polls;
   }
 

@@ -68,6 +68,13 @@ bool Absences::accuses(MachineId judge, MachineId machine) const {
   return names(judge, machine) && entries_[judge].word_at > entries_[machine].word_at + kWordLate;
 }
 
+// Others take this machine for its judge if either one's link state lists the other.
+bool Absences::is_neighbour(MachineId machine, const Routes& routes) const {
+  return context_.topology.is_neighbour(machine) || routes.is_listed_by(machine) ||
+         std::ranges::binary_search(routes.edges_of(context_.self), machine, {},
+                                    &LinkStates::Edge::to);
+}
+
 // It also speaks of machines that its own fleet lacks, since another's may have them.
 void Absences::testify(const Roster& roster, const Routes& routes) {
   const Time now = context_.now;
@@ -83,10 +90,9 @@ void Absences::testify(const Roster& roster, const Routes& routes) {
     entry.word_at = heard_at != 0 ? heard_at + roster.transit(machine) : kLongAgo;
     entry.late_for = is_late(machine) ? entry.late_for + listened : 0;
     // With no fault, TCP can hold a frame back for a round trip.
-    const bool is_missed =
-        entry.late_for >= kMissed - kWordLate &&
-        now - entry.word_at >= kMissed + roster.transit(machine) &&
-        (context_.topology.is_neighbour(machine) || routes.is_listed_by(machine));
+    const bool is_missed = entry.late_for >= kMissed - kWordLate &&
+                           now - entry.word_at >= kMissed + roster.transit(machine) &&
+                           is_neighbour(machine, routes);
     if ((is_missed || (is_unfit && machine == context_.self)) && misses.size() < kMostMissed)
       misses.push_back(machine);
   }

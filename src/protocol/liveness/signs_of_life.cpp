@@ -235,7 +235,8 @@ void SignsOfLife::take(const Source& source, Reader& in) {
   const Bytes roll = in.sized();
   const Reader signs(in.sized());
   const unsigned flags = in.empty() ? 0 : in.byte();
-  roster_.absences().take(machine, source.testifies, (flags & kMissesAny) != 0 ? &in : nullptr);
+  const bool misses_any = source.testifies && (flags & kMissesAny) != 0;
+  roster_.absences().take(machine, source.testifies, misses_any ? &in : nullptr);
   if (!in.ok()) return;
   if ((flags & kIsNewBoot) != 0) roster_.note_new_boot(machine, source.written_at);
   context_.voteless[machine] = (flags & kIsVoteless) != 0;
