@@ -53,13 +53,12 @@ from ._waiting import (
     open_patiently,
     room_wait,
     slices,
+    turns,
 )
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
 
-# A task whose calls never have to wait still lets other tasks run this often.
-CALLS_PER_TURN = 64
 # As often as a worker that waits in the library shows life.
 HEARTBEAT = 0.1
 # Each holds two descriptors, and an agent serves only a few at a time.
@@ -152,7 +151,7 @@ class AsyncWorker(BaseWorker):
         self._lines = Lines()  # For room at each peer, for messages and for flushes.
         self._asking: dict[MessageId, Ticket] = {}  # By the request that each waits for.
         self._giving_way: Counter[int] = Counter()  # The sends that let other tasks run, by peer.
-        self._turn_is_over = itertools.cycle([False] * (CALLS_PER_TURN - 1) + [True])
+        self._turn_is_over = turns()
 
     async def __aenter__(self) -> AsyncWorker:
         async with self._opening:

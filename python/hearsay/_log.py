@@ -6,14 +6,13 @@ No native call here waits or gives up the GIL, so any thread, task or greenlet m
 from __future__ import annotations
 
 import asyncio
-from collections import deque
 from collections.abc import AsyncIterator, Callable, Iterator
 from typing import TYPE_CHECKING, Self, TypeVar
 
 from . import _native
-from ._errors import InvalidArgument, TimedOut
+from ._errors import TimedOut
 from ._values import Stamp
-from ._waiting import Deadline, pause
+from ._waiting import Deadline, pause, turns
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
@@ -69,7 +68,8 @@ class LogStream:
     """The records of one commit, oldest first. Read it with `for` or `async for`.
 
     They are a whole state only once a loop has ended by itself. Each wait may take the timeout that
-    opened it, and then raises TimedOut. A later loop goes on where the last one stopped.
+    opened it, and then raises TimedOut. After any exception, it goes on with the next record or
+    raises again.
     """
 
     stamp: Stamp
@@ -79,7 +79,7 @@ class LogStream:
         self._owner = owner
         self._log = log
         self._timeout = timeout
-        self._records: deque[bytes] = deque()
+        self._turn_is_over = turns()
 
     def _find(self) -> Self:
         self.stamp = _native.log_stamp(self._owner._handle, self._log)
@@ -99,34 +99,74 @@ class LogStream:
             self.close()
             raise
 
-    def _read_more(self) -> bool:
-        # Straight into the queue, so that no signal handler's exception can come between and lose
-        # records.
-        return _native.read_records(self._owner._handle, self._log, self._records.append)
-
     def __iter__(self) -> Iterator[bytes]:
-        records = self._records
-        while len(records) != 0 or wait(self._read_more, self._timeout):
-            while records:
-                yield records.popleft()
+        return Records(self)
 
-    async def __aiter__(self) -> AsyncIterator[bytes]:
-        records = self._records
-        while len(records) != 0 or await wait_in_task(self._read_more, self._timeout):
-            while records:
-                yield records.popleft()
-            await asyncio.sleep(0)
+    def __aiter__(self) -> AsyncIterator[bytes]:
+        return AsyncRecords(self)
 
     def close(self) -> None:
         """A worker or an observer has at most eight open. Dropping it does the same."""
         self._log = None
-        self._records.clear()
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *error: object) -> None:
         self.close()
+
+
+class Records:
+    """Not a generator, which any exception would end for good, as if the log were over.
+
+    Nothing is called once a step has its record: a signal handler might raise, and drop it.
+    """
+
+    def __init__(self, stream: LogStream) -> None:
+        self._stream = stream
+
+    def __iter__(self) -> Records:
+        return self
+
+    def __next__(self) -> bytes:
+        stream, patience = self._stream, None
+        while True:
+            try:
+                record = _native.next_record[stream._owner._handle, stream._log]
+            except TimedOut:
+                patience = patience or Patience(stream._timeout)
+                if (rest := patience.rest()) is None:
+                    raise
+            else:
+                if record is None:
+                    raise StopIteration
+                return record
+            pause(rest)
+
+
+class AsyncRecords:
+    def __init__(self, stream: LogStream) -> None:
+        self._stream = stream
+
+    def __aiter__(self) -> AsyncRecords:
+        return self
+
+    async def __anext__(self) -> bytes:
+        stream, patience = self._stream, None
+        if next(stream._turn_is_over):
+            await asyncio.sleep(0)
+        while True:
+            try:
+                record = _native.next_record[stream._owner._handle, stream._log]
+            except TimedOut:
+                patience = patience or Patience(stream._timeout)
+                if (rest := patience.rest()) is None:
+                    raise
+            else:
+                if record is None:
+                    raise StopAsyncIteration
+                return record
+            await asyncio.sleep(rest)
 
 
 class BaseStateLog(LogStream):
@@ -141,8 +181,6 @@ class BaseStateLog(LogStream):
 
     def begin_rewrite(self) -> None:
         """Append the whole state again after this. Other appends and commits may come between."""
-        if self._records:
-            raise InvalidArgument("read the log to its end before you rewrite it")
         _native.begin_rewrite(self._owner._handle, self._log)
 
     def end_rewrite(self) -> None:

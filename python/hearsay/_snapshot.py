@@ -5,11 +5,10 @@ from __future__ import annotations
 import asyncio
 import threading
 from collections.abc import AsyncIterator, Iterable, Iterator
-from contextlib import contextmanager
 from typing import TYPE_CHECKING
 
 from . import _native
-from ._errors import Closed, Empty, Error, Incompatible, OutOfReach, TimedOut
+from ._errors import Closed, Empty, Incompatible, OutOfReach, TimedOut
 from ._values import State, StateObstacle
 from ._waiting import SLICE, Deadline, QuickAnswers, pause, shares_its_thread, slices
 
@@ -27,10 +26,10 @@ class Snapshot:
     """Each worker's newest state in reach, in the order of arrival. It is not a consistent cut.
 
     Read it with `for` or `async for`. Either raises TimedOut. A later loop goes on where the last
-    one stopped, or raises if an exception came out of that one's reading.
+    one stopped. Once an exception has come out of its reading, every step raises.
     """
 
-    _ending: tuple[type[Error], str] = Empty, "each worker has had its turn"
+    _ended_by: type[BaseException] | None = None
 
     def __init__(
         self,
@@ -52,54 +51,82 @@ class Snapshot:
         )
 
     def _next(self, wait: float) -> State | None:
-        """None if nothing came in that time. Raises Empty at the end."""
-        if self._stream is None:
-            raise self._ending[0](self._ending[1])
+        """None if nothing came in that time. Raises Whole at the end."""
         with self._reading:
-            # The stream uses the handle, which this call keeps alive or finds closed.
-            return _native.next_state(self._queries._handle, self._stream, wait)
+            if self._stream is not None:
+                try:
+                    # The stream uses the handle, which this call keeps alive or finds closed.
+                    return _native.next_state(self._queries._handle, self._stream, wait)
+                except Empty:
+                    self._stream = None
+        if self._ended_by is None:
+            raise Whole
+        raise TimedOut(NO_STATE_IN_TIME) if self._ended_by is TimedOut else Closed(GIVEN_UP)
 
     def _waits(self, longest: float) -> Iterator[float]:
         return slices(self._deadline.left(), NO_STATE_IN_TIME, longest)
 
-    @contextmanager
-    def _loop(self) -> Iterator[None]:
-        """An exception gives the stream up, since its traceback would keep the agent at work."""
-        try:
-            yield
-        except Empty:
-            self._stream = None
-        except GeneratorExit:
-            raise
-        except BaseException as error:
-            if self._stream is not None:
-                is_late = isinstance(error, TimedOut)
-                self._ending = (TimedOut, NO_STATE_IN_TIME) if is_late else (Closed, GIVEN_UP)
-                self._stream = None
-            raise
-
     def __iter__(self) -> Iterator[State]:
-        polls = shares_its_thread()
-        waits = self._waits(POLL_SLICE if polls else SLICE)
-        wait = 0.0
-        with self._loop():
-            while True:
-                if (state := self._next(wait)) is not None:
-                    wait = 0.0
-                    yield state
-                elif polls:
-                    pause(next(waits))
-                else:
-                    wait = next(waits)
+        return States(self)
 
-    async def __aiter__(self) -> AsyncIterator[State]:
-        waits = STATES.hasten(self._waits(POLL_SLICE))
-        with self._loop():
-            while True:
-                if (state := self._next(0)) is None:
-                    await asyncio.sleep(next(waits))
+    def __aiter__(self) -> AsyncIterator[State]:
+        return AsyncStates(self)
+
+
+class Whole(Exception):
+    """Each worker has had its turn."""
+
+
+class States:
+    """Not a generator, which any exception would end for good, as if the snapshot were whole.
+
+    An exception may have dropped a state, and its traceback would keep the agent at work. So it
+    gives the stream up, with no call that a second signal could end first.
+    """
+
+    def __init__(self, snapshot: Snapshot) -> None:
+        self._snapshot = snapshot
+        self._polls = shares_its_thread()
+        self._waits = snapshot._waits(POLL_SLICE if self._polls else SLICE)
+
+    def __iter__(self) -> States:
+        return self
+
+    def __next__(self) -> State:
+        snapshot, wait = self._snapshot, 0.0
+        try:
+            while (state := snapshot._next(wait)) is None:
+                if self._polls:
+                    pause(next(self._waits))
                 else:
-                    yield state
+                    wait = next(self._waits)
+        except Whole:
+            raise StopIteration from None
+        except BaseException as error:
+            snapshot._ended_by, snapshot._stream = snapshot._ended_by or error.__class__, None
+            raise
+        return state
+
+
+class AsyncStates:
+    def __init__(self, snapshot: Snapshot) -> None:
+        self._snapshot = snapshot
+        self._waits = STATES.hasten(snapshot._waits(POLL_SLICE))
+
+    def __aiter__(self) -> AsyncStates:
+        return self
+
+    async def __anext__(self) -> State:
+        snapshot = self._snapshot
+        try:
+            while (state := snapshot._next(0)) is None:
+                await asyncio.sleep(next(self._waits))
+        except Whole:
+            raise StopAsyncIteration from None
+        except BaseException as error:
+            snapshot._ended_by, snapshot._stream = snapshot._ended_by or error.__class__, None
+            raise
+        return state
 
 
 def refuse_log(state: State) -> None:

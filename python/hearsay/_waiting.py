@@ -4,6 +4,7 @@ which the interpreter cannot start while it exits."""
 import contextlib
 import functools
 import gc
+import itertools
 import math
 import operator
 import select
@@ -24,6 +25,8 @@ LONG_SLICE = 60.0
 ROOM_SLICE = 0.01
 # A killed process keeps its worker's name until the kernel has taken its memory apart.
 DYING_TIME = 1.0
+# A task whose calls never have to wait still lets other tasks run this often.
+CALLS_PER_TURN = 64
 
 
 class Deadline:
@@ -69,6 +72,11 @@ def slices(timeout: float | None, failure: str, longest: float = SLICE) -> Itera
         yield deadline.slice(longest)
         if deadline.left() <= 0:
             raise TimedOut(failure)
+
+
+def turns() -> Iterator[bool]:
+    """For each call of a task, whether it must first let others run."""
+    return itertools.cycle([False] * (CALLS_PER_TURN - 1) + [True])
 
 
 class QuickAnswers:

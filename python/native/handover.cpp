@@ -97,6 +97,27 @@ PyObject* take_reply(PyObject* arguments) {
   return to_python(reply);
 }
 
+// None at the end. The log's owner is passed to keep it alive.
+PyObject* next_record(PyObject* arguments) {
+  if (!PyTuple_Check(arguments) || PyTuple_Size(arguments) != 2)
+    return PyErr_Format(PyExc_TypeError, "expected 2 arguments");
+  hearsay_queries* owner = nullptr;
+  hearsay_state_log* log = nullptr;
+  PyObject* const handle = PyTuple_GetItem(arguments, 1);
+  if (!read(PyTuple_GetItem(arguments, 0), owner) || !read(handle, log)) return nullptr;
+  // A record lasts only until the log's next call, so one that found no memory cannot be kept.
+  if (PyCapsule_GetContext(handle) != nullptr)
+    return raise(HEARSAY_IO, "a record was dropped for lack of memory: read the log afresh");
+  const void* record = nullptr;
+  std::size_t size = 0;
+  const hearsay_code code = hearsay_log_next(log, 0, &record, &size);
+  if (code != HEARSAY_OK) return code == HEARSAY_EMPTY ? none() : raise(code);
+  PyObject* const copy =
+      PyBytes_FromStringAndSize(static_cast<const char*>(record), static_cast<Py_ssize_t>(size));
+  if (copy == nullptr) PyCapsule_SetContext(handle, log);
+  return copy;
+}
+
 PyObject* outcomes(PyObject* handle) {
   hearsay_worker* worker = nullptr;
   if (!read(handle, worker)) return nullptr;
@@ -151,7 +172,8 @@ bool add_handovers(PyObject* module) {
     return made && PyModule_AddObjectRef(module, name, made.get()) == 0;
   };
   return type && add("try_receive", try_receive) && add("receive_now", receive_now) &&
-         add("take_reply", take_reply) && add("outcomes", outcomes);
+         add("take_reply", take_reply) && add("next_record", next_record) &&
+         add("outcomes", outcomes);
 }
 
 }  // namespace hearsay::python

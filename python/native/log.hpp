@@ -28,25 +28,6 @@ inline PyObject* log_stamp(hearsay_queries* /*owner*/, hearsay_state_log* log) {
   return result(hearsay_log_stamp(log, 0, &stamp), stamp);
 }
 
-// Gives `take` some of the records that have come. False at the end. An error after the first
-// record is left to the next call, which meets it again.
-inline PyObject* read_records(hearsay_queries* /*owner*/, hearsay_state_log* log, PyObject* take) {
-  constexpr std::size_t kMostBytes = 64 << 10;
-  constexpr std::size_t kBytesOfAnObject = 40;
-  for (std::size_t bytes = 0; bytes < kMostBytes;) {
-    const void* record = nullptr;
-    std::size_t size = 0;
-    const auto code = hearsay_log_next(log, 0, &record, &size);
-    if (code != HEARSAY_OK && bytes != 0) break;
-    if (code != HEARSAY_OK) return code == HEARSAY_EMPTY ? to_python(false) : raise(code);
-    const Owned copy(
-        PyBytes_FromStringAndSize(static_cast<const char*>(record), static_cast<Py_ssize_t>(size)));
-    if (!copy || !Owned(PyObject_CallFunctionObjArgs(take, copy.get(), nullptr))) return nullptr;
-    bytes += size + kBytesOfAnObject;
-  }
-  return to_python(true);
-}
-
 inline PyObject* append_record(hearsay_worker* /*owner*/, hearsay_state_log* log,
                                const Payload& record) {
   return result(hearsay_log_append(log, record.view.buf, record.view.len, 0));

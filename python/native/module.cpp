@@ -450,7 +450,6 @@ PyMethodDef functions[] = {
     exported<open_log>("open_log"),
     exported<read_log>("read_log"),
     exported<log_stamp>("log_stamp"),
-    exported<read_records>("read_records"),
     exported<append_record>("append_record"),
     exported<commit_log>("commit_log"),
     exported<kPlain<hearsay_log_wants_rewrite>>("wants_rewrite"),

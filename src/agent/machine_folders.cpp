@@ -75,11 +75,32 @@ Result<> reclaim_copies(const std::filesystem::path& state, std::uint64_t fleet_
   return {};
 }
 
+// A copy of the fleet file in another folder would make the machine start on an empty disk.
+Result<> check_last_state_folder(const Fleet& fleet, const MachineEntry& machine) {
+  const MachinePaths paths = MachinePaths::of(fleet, machine);
+  const auto last =
+      os::check_own_folder(paths.run.path).and_then([&] { return load_fleet(paths.run.setup()); });
+  if (!last || last->id != fleet.id) return {};
+  const std::filesystem::path state = last->state_dir_of(machine);
+  std::error_code ignored;
+  if (!exists(state / kRecordName, ignored) || equivalent(state, paths.state, ignored)) return {};
+  return fail(paths.refuse_state_folder("the last agent's is " + state.native()));
+}
+
 }  // namespace
+
+Error MachinePaths::refuse_state_folder(std::string_view reason) const {
+  return {Errc::bad_config,
+          fmt::format("this agent's state folder would be {}, but {}. A relative state_dir starts "
+                      "from the fleet file's folder. To change it, stop the machine's workers and "
+                      "its agent, and remove {}",
+                      state.native(), reason, run.path.native())};
+}
 
 Result<MachineFolders> MachineFolders::take(const Fleet& fleet, const MachineEntry& machine) {
   // Before any folder is made in the wrong user's name.
   if (const auto sharing = Sharing::of(fleet.access); !sharing) return fail(sharing.error());
+  if (const auto same = check_last_state_folder(fleet, machine); !same) return fail(same.error());
   const MachinePaths paths = of(fleet, machine);
   auto state_lock = lock_folder(paths.state_lock_file(), machine);
   if (!state_lock) return fail(state_lock.error());

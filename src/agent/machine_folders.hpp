@@ -18,6 +18,8 @@ struct MachinePaths {
   }
 
   [[nodiscard]] std::filesystem::path state_lock_file() const { return state / "state.lock"; }
+  // For a state folder that is not the one that the run folder goes with.
+  [[nodiscard]] Error refuse_state_folder(std::string_view reason) const;
   // Changes whenever the run folder's contents may be left from another boot.
   [[nodiscard]] Result<std::uint64_t> boot_id() const;
   // The incarnation record. It waits for the disk. Empty if none was ever stored.

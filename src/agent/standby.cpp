@@ -16,6 +16,9 @@ namespace {
 // Only a signal could call off a wait in the kernel.
 constexpr Time kTryLockEvery = kMillisecond;
 constexpr Time kLookAtFilesEvery = 200 * kMillisecond;
+// For a file that is being written in place.
+constexpr Time kPatienceWithFiles = 10 * kSecond;
+constexpr std::string_view kCalledOff = "it was stopped while it stood by";
 
 MachinePaths paths_of(const Preparation& prepared) {
   return MachinePaths::of(prepared.papers.loaded.fleet, prepared.machine);
@@ -33,8 +36,7 @@ Result<> check_host(const Preparation& prepared) {
   const std::string& metrics = prepared.machine.metrics;
   return Sharing::of(prepared.papers.loaded.fleet.access)
       .and_then([&](const Sharing&) { return os::make_private_folder(state); })
-      .and_then([&] { return os::LockFile::open(paths_of(prepared).state_lock_file()); })
-      .and_then([&](const os::LockFile&) { return check_port(prepared.addresses); })
+      .and_then([&] { return check_port(prepared.addresses); })
       .and_then([&] {
         return metrics.empty() ? Result<>()
                                : parse_address(metrics).and_then(resolve).and_then(check_port);
@@ -88,10 +90,23 @@ Result<> check_shared_memory(const Preparation& prepared) {
   });
 }
 
-Result<> get_ready(Preparation& prepared) {
+// No path can tell, since one may lead to another volume in another container. The lock can.
+Result<> check_state_folder(const Preparation& prepared, const os::LockFile& agents) {
+  const MachinePaths paths = paths_of(prepared);
+  const Result<os::LockFile> state = os::LockFile::open(paths.state_lock_file());
+  if (!state) return fail(state.error());
+  // An agent that ends gives up its two locks one after the other.
+  return os::retry_until(os::now() + os::kDyingTime, Errc::bad_config, [&]() -> Result<> {
+    if (state->held_by_another() || !agents.held_by_another()) return {};
+    return fail(paths.refuse_state_folder("the running agent has another"));
+  });
+}
+
+Result<> get_ready(Preparation& prepared, const os::LockFile& agents) {
   if (Result<> fits = check_host(prepared); !fits) return fits;
   prepared.warm = WarmFiles(paths_of(prepared).run);
   if (Result<> fits = check_shared_memory(prepared); !fits) return fits;
+  if (Result<> same = check_state_folder(prepared, agents); !same) return same;
   malloc_trim(0);
   const ViewHeader* header = prepared.warm.header();
   if (header == nullptr) return {};
@@ -113,7 +128,7 @@ Result<> check_end(const Preparation& prepared, const os::LockFile& agents) {
 // False if the files have changed first.
 Result<bool> await_lock(Preparation& prepared, const os::LockFile& agents, const Standby& standby) {
   for (Time look_at = 0;; os::sleep_until(os::now() + kTryLockEvery)) {
-    if (standby.is_called_off()) return fail(Errc::closed, "it was stopped while it stood by");
+    if (standby.is_called_off()) return fail(Errc::closed, std::string(kCalledOff));
     const bool is_free = !agents.held_by_another();
     if (!is_free && os::now() < look_at) continue;
     look_at = os::now() + kLookAtFilesEvery;
@@ -124,33 +139,57 @@ Result<bool> await_lock(Preparation& prepared, const os::LockFile& agents, const
   }
 }
 
+struct Readied {
+  Preparation prepared;
+  std::optional<os::LockFile> agents = {};  // The running agent's lock, if there is one.
+};
+
+Result<Readied> prepare(const AgentOptions& options) {
+  Result<Preparation> prepared = Preparation::make(options);
+  if (!prepared) return fail(prepared.error());
+  const os::RunFolder folder = paths_of(*prepared).run;
+  auto agents = os::check_own_folder(folder.path).and_then([&] {
+    return os::LockFile::open(folder.agent_lock(), os::LockFile::IfMissing::fail);
+  });
+  if (!agents || !agents->held_by_another()) return Readied{std::move(*prepared)};
+  return get_ready(*prepared, *agents).map([&] {
+    return Readied{std::move(*prepared), std::move(*agents)};
+  });
+}
+
+Result<Readied> prepare_by(Time deadline, const AgentOptions& options, const Standby& standby) {
+  for (bool has_warned = false;; os::sleep_until(os::now() + kLookAtFilesEvery)) {
+    Result<Readied> readied = prepare(options);
+    if (readied || os::now() >= deadline) return readied;
+    if (!std::exchange(has_warned, true) && options.log)
+      options.log(LogLevel::warning, readied.error().message() + "; the standby tries again");
+    if (standby.is_called_off()) return fail(Errc::closed, std::string(kCalledOff));
+  }
+}
+
 }  // namespace
 
 // The old agent follows edits of the files, so a standby that went by older ones would undo them.
 Result<Preparation> stand_by(const AgentOptions& options, const Standby& standby) {
   for (std::optional<os::LockFile> own;;) {
-    Result<Preparation> prepared = Preparation::make(options);
-    if (!prepared) return prepared;
-    const os::RunFolder folder = paths_of(*prepared).run;
-    const auto agents = os::check_own_folder(folder.path).and_then([&] {
-      return os::LockFile::open(folder.agent_lock(), os::LockFile::IfMissing::fail);
-    });
-    if (agents && agents->held_by_another()) {
-      if (const Result<> ready = get_ready(*prepared); !ready) return fail(ready.error());
+    auto readied = prepare_by(own ? os::now() + kPatienceWithFiles : 0, options, standby);
+    if (!readied) return fail(readied.error());
+    auto& [prepared, agents] = *readied;
+    if (agents) {
       if (!own) {
-        auto taken =
-            os::LockFile::acquire(folder.standby_lock(), "a standby of machine " + options.machine,
-                                  os::now() + os::kDyingTime);
+        auto taken = os::LockFile::acquire(paths_of(prepared).run.standby_lock(),
+                                           "a standby of machine " + options.machine,
+                                           os::now() + os::kDyingTime);
         if (!taken) return fail(taken.error());
         own.emplace(std::move(*taken));
         standby.on_ready();
       }
-      const Result<bool> is_free = await_lock(*prepared, *agents, standby);
+      const Result<bool> is_free = await_lock(prepared, *agents, standby);
       if (!is_free) return fail(is_free.error());
       if (!*is_free) continue;
     }
-    prepared->standby_lock = std::move(own);
-    return prepared;
+    prepared.standby_lock = std::move(own);
+    return std::move(prepared);
   }
 }
 

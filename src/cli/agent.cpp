@@ -109,6 +109,7 @@ Result<std::unique_ptr<Agent>> start_unless_stopped(const AgentOptions& options,
   auto agent = stands_by ? agent::start_as_standby(options, {on_ready, stop_requested})
                          : Agent::start(options);
   if (agent && stands_by) announce("serving\n");
+  if (!agent && *is_ready) announce("not standing by\n");
   started->set_value();
   return agent;
 }

@@ -16,9 +16,6 @@ namespace hearsay::cli {
 // Hidden, so that the folder's visible files are still just the states.
 inline constexpr std::string_view kManifestName = ".manifest.json";
 
-// Whether the worker may have had a later state than this, or any if this is none.
-inline bool is_unsure(const State& state) { return state.out_of_reach || state.newer.known(); }
-
 // Which worker of that name, for one that joined by itself: such a name can retire and come again.
 struct JoinedAs {
   WorkerId id = 0;

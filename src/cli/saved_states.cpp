@@ -10,6 +10,7 @@
 
 #include "cli/json_values.hpp"
 #include "cli/table.hpp"
+#include "client/resuming.hpp"
 #include "fleet/files.hpp"
 #include "fleet/text.hpp"
 #include "protocol/epochs/numbers.hpp"
@@ -217,7 +218,7 @@ class SavedReader {
     const Stamp newest = input_.unchecked ? state.stamp : std::max(state.stamp, state.newer);
     is_of_this_fleet_ = seal && seal->fleet == format_fleet_id(fleet_.id);
     add(place, name, state.stamp.known() ? std::optional(as_text(state.bytes)) : std::nullopt,
-        seal && !is_of_this_fleet_ ? Stamp{} : newest, is_unsure(state));
+        seal && !is_of_this_fleet_ ? Stamp{} : newest, !is_sure(state));
     if (line.value("obstacle", "") == hearsay::name(StateObstacle::kept_as_log))
       warn(name + " keeps a log, which only `hearsay snapshot --out` saves");
   } catch (const Json::exception&) {

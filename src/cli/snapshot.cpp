@@ -10,6 +10,7 @@
 #include "cli/table.hpp"
 #include "client/log.hpp"
 #include "client/mapped_view.hpp"
+#include "client/resuming.hpp"
 #include "fleet/files.hpp"
 #include "os/clock.hpp"
 
@@ -72,7 +73,7 @@ class Writer {
 
   void add(const std::string& worker, const State& state) {
     if (state.obstacle != StateObstacle::none) obstacles_.emplace(state.obstacle, state.awaited);
-    if (is_unsure(state)) manifest_.unsure.insert(worker);
+    if (!is_sure(state)) manifest_.unsure.insert(worker);
     if (!state.stamp.known()) manifest_.stateless.insert(worker);
     if (options_.folder && state.stamp.known()) add_file(worker, as_text(state.bytes));
     add_entry(worker, state, row_of(worker, state));

@@ -9,6 +9,7 @@
 #include "cli/saving.hpp"
 #include "cli/table.hpp"
 #include "client/applying.hpp"
+#include "client/resuming.hpp"
 #include "os/clock.hpp"
 
 namespace hearsay::cli {
@@ -36,12 +37,18 @@ std::string read_input(std::size_t limit) {
   return input;
 }
 
-bool keeps_log(const Names& names, const std::string& name) {
-  const WorkerEntry* worker = names.fleet().worker(name);
-  if (worker == nullptr) return false;
-  const Published found = find_published(*observe(names), std::array{worker->id});
-  const State* version = found.version_of(worker->id);
-  return version != nullptr && version->obstacle == StateObstacle::kept_as_log;
+// Only an open worker can be sure, since an earlier incarnation may otherwise still commit.
+void require_no_log(Worker& worker, const PublishOptions& options) {
+  const Result<State> state = worker.resume(deadline_after(options.timeout));
+  if (state) return;
+  std::ignore = worker.close(Clock::now());
+  if (state.error().code == Errc::incompatible)
+    throw Failure(Exit::usage, options.worker + " keeps a log: to drop that, give --replace");
+  if (state.error().code != Errc::timed_out) throw Failure(state.error());
+  throw Failure(Exit::timed_out,
+                fmt::format("nothing was published, since {} may keep a log, which only --replace "
+                            "drops: {}",
+                            options.worker, state.error().message()));
 }
 
 Exit publish_state(const PublishOptions& options) {
@@ -52,11 +59,9 @@ Exit publish_state(const PublishOptions& options) {
   if (state.size() > limit) {
     throw Failure(Exit::usage, "the state is over max_state_bytes, which is " + rough_size(limit));
   }
-  if (!options.replace &&
-      keeps_log(names_for(options.fleet, options.worker, options.timeout), options.worker))
-    throw Failure(Exit::usage, options.worker + " keeps a log: to drop that, give --replace");
   const auto worker = open_worker({.fleet = options.fleet, .name = options.worker},
                                   Role::only_sends, options.timeout);
+  if (!options.replace) require_no_log(*worker, options);
   const Stamp stamp = must(worker->publish(as_bytes(state)));
   const Result<> copied = worker->wait_for_copies(stamp, deadline_after(options.timeout));
   std::ignore = worker->close(Clock::now());
@@ -95,7 +100,7 @@ Exit fetch_state(const FetchQuery& options) {
   } else {
     fmt::print("{}", as_text(state.bytes));
   }
-  if (!state.newer.known() && !state.out_of_reach) return Exit::ok;
+  if (is_sure(state)) return Exit::ok;
   warn(fmt::format("this is {}, but {} out of reach", describe(state.stamp),
                    state.newer.known() ? describe(state.newer) + " exists" : "a later one may be"));
   if (state.out_of_reach) warn(describe(names, state.obstacle, state.awaited));
@@ -124,8 +129,9 @@ void add_state(CLI::App& app) {
   add_text_option(publish.app, "state", publish.options.text,
                   "The state; by default, all of standard input");
   add_duration_option(publish.app, "--timeout", publish.options.timeout,
-                      "The longest wait for the copies; by default 10s");
-  publish.app.add_flag("--replace", publish.options.replace, "Even if the worker keeps a log");
+                      "The longest wait for each step; by default 10s");
+  publish.app.add_flag("--replace", publish.options.replace,
+                       "Even if the worker keeps a log, or its state is out of reach");
   add_json_flag(publish.app, publish.options.json);
   publish.app.footer("Example:\n  hearsay publish --as w0 \"42 jobs done\"");
 

@@ -1,6 +1,7 @@
 #include "client/log_reader.hpp"
 
 #include "base/error.hpp"
+#include "client/resuming.hpp"
 #include "ipc/state.hpp"
 
 namespace hearsay {
@@ -110,9 +111,8 @@ Result<> LogReader::try_open(Time now, Stamp replaced) {
   access_.copy(first_area(), bytes);
   if (answer->trouble != LogTrouble::none) return meet_trouble(answer->trouble, now);
   ask_again_later(now);
-  // A version that is known as `newer` may be the saved one.
-  impasse_ = answer->impasse || !answer->newer.known() ? answer->impasse
-                                                       : Impasse{StateObstacle::set_out_of_reach};
+  impasse_ = answer->impasse;
+  impasse_.obstacle = doubt_about(impasse_.obstacle, answer->newer);
   // Such a log may never be read again, and so must be replaceable unread.
   replaces_damaged_ = replaced.known() && impasse_.obstacle == StateObstacle::log_damaged;
   if (replaces_damaged_) impasse_ = {};

@@ -5,7 +5,18 @@
 
 namespace hearsay {
 
-// Whether no saved version is later. One that is known as `newer` may be the saved one.
-inline bool is_sure(const State& state) { return !state.out_of_reach && !state.newer.known(); }
+// Why a saved version may be later than the one that a lookup has found, or `none` if that is sure.
+// A version that is known as `newer` may be the saved one.
+inline StateObstacle doubt_about(StateObstacle obstacle, Stamp newer) {
+  return obstacle == StateObstacle::none && newer.known() ? StateObstacle::set_out_of_reach
+                                                          : obstacle;
+}
+
+inline StateObstacle doubt_about(const State& state) {
+  if (!state.out_of_reach) return doubt_about(StateObstacle::none, state.newer);
+  return state.obstacle != StateObstacle::none ? state.obstacle : StateObstacle::set_out_of_reach;
+}
+
+inline bool is_sure(const State& state) { return doubt_about(state) == StateObstacle::none; }
 
 }  // namespace hearsay

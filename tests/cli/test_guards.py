@@ -1,0 +1,67 @@
+"""A guard that cannot tell refuses."""
+
+import shutil
+import signal
+
+import pytest
+from conftest import eventually
+from test_standby import assert_undisturbed, hand_over, stand_by
+
+
+@pytest.mark.parametrize("stopped", [["m1", "m2"], ["m0"]], ids=["keepers", "own"])
+def test_publish_leaves_a_log_that_it_cannot_look_up(shell, stopped):
+    shell.boot("--machines 3")
+    shell.run("log append --as w0 precious")
+    for machine in stopped:
+        shell.agents[machine].kill()
+        shell.agents[machine].wait()
+    publisher = shell.start("publish --as w0 --timeout 2s oops")
+    eventually(publisher.err.read_text)
+    shell.start_agents(*stopped)
+    assert publisher.finish() != 0 and publisher.text() == ""
+    if "m0" not in stopped:
+        assert "--replace" in publisher.err.read_text()
+    assert shell.until("log read w0") == "precious\n"
+
+
+def test_a_copy_of_the_fleet_file_elsewhere_starts_no_agent_on_an_empty_disk(shell):
+    shell.boot("--machines 1")
+    shell.run("log append --as w1 precious")
+    (shell.folder / "next").mkdir()
+    for name in ("fleet.toml", "fleet.key"):
+        shutil.copy(shell.folder / name, shell.folder / "next")
+    assert "state folder would be" in shell.run("agent --stand-by -f next/fleet.toml", 3)
+    assert not shell.last.stdout
+    assert_undisturbed(shell)
+
+    shell.agents["m0"].terminate()
+    shell.agents["m0"].finish()
+    assert "fleet.state/m0." in shell.run("agent -f next/fleet.toml", 3)
+
+    # One folder under two names is the same.
+    shutil.rmtree(shell.folder / "next" / "fleet.state")
+    (shell.folder / "next" / "fleet.state").symlink_to(shell.folder / "fleet.state")
+    shell.start_agents("m0")
+    shell.wait_until_all_heard()
+    hand_over(shell, stand_by(shell, "-f next/fleet.toml"))
+    assert shell.until("log read w1") == "precious\n"
+
+
+def test_a_standby_outlasts_a_file_that_is_written_in_place(shell):
+    shell.boot("--machines 1")
+    standby, file = stand_by(shell), shell.folder / "fleet.toml"
+    text = file.read_text()
+    file.write_text("")
+    # It looks at the files before it takes over.
+    shell.agents["m0"].terminate()
+    shell.agents["m0"].finish()
+    standby.wait_for("fleet.toml")
+    file.write_text(text)
+    standby.wait_for("serving\n")
+
+
+def test_a_standby_that_ends_takes_back_its_word(shell):
+    shell.boot("--machines 1")
+    standby = stand_by(shell)
+    standby.send_signal(signal.SIGTERM)
+    assert standby.finish() == 0 and standby.text() == "standing by\nnot standing by\n"
