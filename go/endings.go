@@ -13,6 +13,7 @@ import (
 type endings struct {
 	interest uint
 	next     func(*Worker, *C.hearsay_message_id) error // Names one whose wait may be over.
+	forget   func(*Worker, MessageID)                   // Unless nil, called when nobody awaits that one any more.
 	watch    line
 	mutex    sync.Mutex
 	awaited  map[MessageID]*ending
@@ -24,8 +25,8 @@ type ending struct {
 	waiters int
 }
 
-func newEndings(interest uint, next func(*Worker, *C.hearsay_message_id) error) endings {
-	return endings{interest: interest, next: next, watch: newLine(), awaited: map[MessageID]*ending{}}
+func newEndings(interest uint, next func(*Worker, *C.hearsay_message_id) error, forget func(*Worker, MessageID)) endings {
+	return endings{interest: interest, next: next, forget: forget, watch: newLine(), awaited: map[MessageID]*ending{}}
 }
 
 func (e *endings) join(id MessageID) *ending {
@@ -40,11 +41,14 @@ func (e *endings) join(id MessageID) *ending {
 	return one
 }
 
-func (e *endings) leave(id MessageID, one *ending) {
+func (e *endings) leave(w *Worker, id MessageID, one *ending) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if one.waiters--; one.waiters == 0 && e.awaited[id] == one {
 		delete(e.awaited, id)
+		if e.forget != nil {
+			e.forget(w, id)
+		}
 	}
 }
 
@@ -72,7 +76,7 @@ func (w *Worker) await(ctx context.Context, e *endings, id MessageID, attempt fu
 				err = ended(ctx)
 			}
 		}
-		e.leave(id, one)
+		e.leave(w, id, one)
 	}
 	return err
 }

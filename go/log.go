@@ -5,7 +5,7 @@ package hearsay
 
 #include <string.h>
 
-// A call into C costs more than a short record. But only such a call shows life, so one takes few.
+// A call into C costs more than a short record.
 enum { most_batched = 64 };
 typedef struct {
   size_t count;
@@ -41,6 +41,7 @@ import "C"
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -50,15 +51,20 @@ import (
 // MostRecordBytes is the limit on one record of a log.
 const MostRecordBytes = C.HEARSAY_MOST_RECORD_BYTES
 
+// How often a reader shows life while it hands out the records of a batch.
+const lifeEvery = 10 * time.Millisecond
+
 // A LogStream gives the records of one commit, oldest first. A worker or an observer has at most
 // eight open, so the caller must close it.
 type LogStream struct {
-	owner *handle
+	owner Queries
 	stamp Stamp
+	waits line // A wait in the library holds the turn, so only one at a time may.
 	turn  sync.Mutex
 	log   *C.hearsay_state_log // Nil once it is closed.
 	batch *C.record_batch
-	ready [][]byte // Read, and not yet given.
+	ready [][]byte  // Read, and not yet given.
+	shown time.Time // The last sign of life.
 }
 
 // A StateLog is a worker's own log. It reads as the commit that it goes on from. Once a write has
@@ -75,7 +81,7 @@ func (w *Worker) OpenLog(ctx context.Context) (*StateLog, error) {
 // OpenLogReplacing gives an empty log, whose first commit replaces that version. It fails with
 // ErrSuperseded if another is the newest.
 func (w *Worker) OpenLogReplacing(ctx context.Context, version Stamp) (*StateLog, error) {
-	l, replaces := &StateLog{LogStream{owner: w.handle}}, version.c()
+	l, replaces := &StateLog{LogStream{owner: w.Queries, waits: newLine()}}, version.c()
 	err := l.open(ctx, func(log **C.hearsay_state_log) C.hearsay_code {
 		return C.hearsay_worker_open_log(w.worker, &replaces, log)
 	})
@@ -93,7 +99,7 @@ func (q *Queries) ReadLog(ctx context.Context, subject WorkerID) (*LogStream, er
 
 // ReadLogIncarnation is [Queries.ReadLog] for the last commit of one incarnation.
 func (q *Queries) ReadLogIncarnation(ctx context.Context, subject WorkerID, incarnation Incarnation) (*LogStream, error) {
-	l := &LogStream{owner: q.handle}
+	l := &LogStream{owner: *q, waits: newLine()}
 	err := l.open(ctx, func(log **C.hearsay_state_log) C.hearsay_code {
 		return C.hearsay_query_read_log(q.queries, subject.c(), C.uint64_t(incarnation), log)
 	})
@@ -105,7 +111,7 @@ func (q *Queries) ReadLogIncarnation(ctx context.Context, subject WorkerID, inca
 
 func (l *LogStream) open(ctx context.Context, begin func(**C.hearsay_state_log) C.hearsay_code) error {
 	var log *C.hearsay_state_log
-	if err := l.owner.call(func() C.hearsay_code { return begin(&log) }); err != nil {
+	if err := l.owner.handle.call(func() C.hearsay_code { return begin(&log) }); err != nil {
 		return err
 	}
 	l.log = log
@@ -124,18 +130,31 @@ func (l *LogStream) try(routine Code, call func() C.hearsay_code) error {
 	if l.log == nil {
 		return ErrClosed
 	}
-	return l.owner.tryWaiting(routine, call)
+	return l.owner.handle.tryWaiting(routine, call)
 }
 
 // The first attempt does not wait, which spares the usual call a reading of the clock.
 func (l *LogStream) wait(ctx context.Context, routine Code, call func(C.int64_t) C.hearsay_code) error {
-	first := true
-	return inSlices(ctx, func(slice time.Duration) error {
-		if first {
-			first, slice = false, 0
-		}
+	attempt := func(slice time.Duration) error {
 		return l.try(routine, func() C.hearsay_code { return call(C.int64_t(slice)) })
-	})
+	}
+	if err := ended(ctx); err != nil {
+		return err
+	}
+	// The library's own sentence says what was awaited.
+	said := attempt(0)
+	if !errors.Is(said, ErrTimedOut) {
+		return said
+	}
+	err := l.waits.lead(ctx)
+	if err == nil {
+		defer l.waits.leave()
+		err = inSlices(ctx, attempt)
+	}
+	if err == ErrTimedOut {
+		return said
+	}
+	return err
 }
 
 // Stamp is that of the commit. It is not Known if the worker has no saved state.
@@ -158,6 +177,10 @@ func (l *LogStream) takeReady() (record []byte, isReady bool) {
 	defer l.turn.Unlock()
 	if len(l.ready) == 0 {
 		return nil, false
+	}
+	if time.Since(l.shown) > lifeEvery {
+		_, _ = l.owner.Coverage() // Any call is a sign of life.
+		l.shown = time.Now()
 	}
 	record, l.ready[0], l.ready = l.ready[0], nil, l.ready[1:]
 	return record, true

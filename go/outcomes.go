@@ -58,6 +58,10 @@ func (w *Worker) nextWatchedOutcome(id *C.hearsay_message_id) error {
 	return w.handle.try(ErrEmpty, func() C.hearsay_code { return C.hearsay_worker_next_watched_outcome(w.worker, id) })
 }
 
+func (w *Worker) unwatchOutcome(id MessageID) {
+	_ = w.handle.do(func() { C.hearsay_worker_unwatch_outcome(w.worker, id.c()) })
+}
+
 // Dismiss says that a failure has been acted on. Pass it just as [Worker.Outcomes] gave it.
 func (w *Worker) Dismiss(o Outcome) error {
 	outcome := C.hearsay_outcome{first: o.First.c(), last: o.Last.c(), fate: C.hearsay_fate(o.Fate)}

@@ -64,29 +64,13 @@ func (w *Worker) Hold(subject WorkerID, stamp Stamp) error {
 // no earlier incarnation can save again, even one that still runs. The stamp is not Known if there
 // is none.
 func (w *Worker) Resume(ctx context.Context) (State, error) {
-	obstacle := StateObstacleNone
-	for {
-		state, err := w.Fetch(ctx, w.id)
-		switch {
-		case errors.Is(err, ErrEmpty):
-			return State{Worker: w.id}, nil
-		case state.OutOfReach:
-			obstacle, err = state.Obstacle, pause(ctx, resumeGap)
-		case state.Newer.Known(): // That may be the saved one.
-			obstacle, err = StateObstacleSetOutOfReach, pause(ctx, resumeGap)
-		case err == nil:
-			return state, nil
-		}
-		if errors.Is(err, ErrTimedOut) && obstacle != StateObstacleNone {
-			return State{}, &failure{ErrTimedOut, fmt.Sprintf("the saved state was not certain in time: %v", obstacle)}
-		}
-		if err != nil {
-			return State{}, err
-		}
+	var stream *C.hearsay_snapshot
+	if err := w.handle.call(func() C.hearsay_code { return C.hearsay_worker_begin_resume(w.worker, &stream) }); err != nil {
+		return State{}, err
 	}
+	defer C.hearsay_snapshot_destroy(stream)
+	return w.nextState(ctx, stream)
 }
-
-const resumeGap = 25 * time.Millisecond
 
 // Publish has agents keep this as the worker's state, and gives the version's stamp at once.
 func (w *Worker) Publish(state []byte) (Stamp, error) {
@@ -101,11 +85,25 @@ func (w *Worker) Publish(state []byte) (Stamp, error) {
 // fleet.
 func (w *Worker) WaitForCopies(ctx context.Context, version Stamp) error {
 	return inSlices(ctx, func(slice time.Duration) error {
-		return w.handle.callWaiting(func() C.hearsay_code {
+		run := w.handle.callWaiting
+		hasThread := w.savers.tryLead()
+		if hasThread {
+			defer w.savers.leave()
+		} else {
+			run, slice = w.handle.call, 0
+		}
+		err := run(func() C.hearsay_code {
 			return C.hearsay_worker_wait_for_copies(w.worker, version.c(), C.int64_t(slice))
 		})
+		if !hasThread && errors.Is(err, ErrTimedOut) {
+			_ = w.savers.pass(ctx)
+		}
+		return err
 	})
 }
+
+// A wait for copies holds a thread, and the runtime ends a program that has too many.
+const mostSavers = 16
 
 // Fetch gives the newest state of the subject in reach, running or not. It fails with ErrEmpty if
 // no saved version exists, and with ErrOutOfReach if one may. The state then has the Obstacle.
@@ -154,13 +152,7 @@ func (q *Queries) Snapshot(ctx context.Context, options SnapshotOptions, visit f
 	}
 	defer C.hearsay_snapshot_destroy(stream)
 	for {
-		var state State
-		err := inSlices(ctx, func(slice time.Duration) (err error) {
-			state, err = answerBy(q.handle.callWaiting, stateOf, func(out **C.hearsay_state) C.hearsay_code {
-				return C.hearsay_snapshot_next(stream, C.int64_t(slice), out)
-			})
-			return err
-		})
+		state, err := q.nextState(ctx, stream)
 		if errors.Is(err, ErrEmpty) {
 			return nil
 		}
@@ -171,6 +163,16 @@ func (q *Queries) Snapshot(ctx context.Context, options SnapshotOptions, visit f
 			return err
 		}
 	}
+}
+
+func (q *Queries) nextState(ctx context.Context, stream *C.hearsay_snapshot) (state State, err error) {
+	err = inSlices(ctx, func(slice time.Duration) (err error) {
+		state, err = answerBy(q.handle.callWaiting, stateOf, func(out **C.hearsay_state) C.hearsay_code {
+			return C.hearsay_snapshot_next(stream, C.int64_t(slice), out)
+		})
+		return err
+	})
+	return state, err
 }
 
 func (q *Queries) openSnapshot(o *SnapshotOptions) (stream *C.hearsay_snapshot, err error) {

@@ -21,7 +21,25 @@ func (l line) lead(ctx context.Context) error {
 	}
 }
 
+func (l line) tryLead() bool {
+	select {
+	case l <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
 func (l line) leave() { <-l }
+
+// pass returns once all who are in line now have had a turn.
+func (l line) pass(ctx context.Context) error {
+	err := l.lead(ctx)
+	if err == nil {
+		l.leave()
+	}
+	return err
+}
 
 type channel struct {
 	peer  WorkerID

@@ -54,6 +54,7 @@ type Worker struct {
 	receivers [3]line // By From.
 	requests  endings
 	outcomes  endings
+	savers    line       // For waits for copies.
 	copying   sync.Mutex // Each receive ends the last payload's life, so that must be copied first.
 	rejecting sync.Mutex
 	arrival   *C.hearsay_message
@@ -79,8 +80,9 @@ func Open(ctx context.Context, options Options) (*Worker, error) {
 		maxUrgentBytes:  int(C.hearsay_worker_max_urgent_bytes(worker)),
 		senders:         channelLines{lines: map[channel]*countedLine{}},
 		receivers:       [3]line{newLine(), newLine(), newLine()},
-		requests:        newEndings(C.HEARSAY_REPLIES, (*Worker).nextFinishedRequest),
-		outcomes:        newEndings(C.HEARSAY_WATCHED_OUTCOMES, (*Worker).nextWatchedOutcome),
+		requests:        newEndings(C.HEARSAY_REPLIES, (*Worker).nextFinishedRequest, nil),
+		outcomes:        newEndings(C.HEARSAY_WATCHED_OUTCOMES, (*Worker).nextWatchedOutcome, (*Worker).unwatchOutcome),
+		savers:          make(line, mostSavers),
 		arrival:         (*C.hearsay_message)(C.malloc(C.sizeof_hearsay_message)),
 	}
 	// It must not capture w, since a finalizer does not run on a cycle.

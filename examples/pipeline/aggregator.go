@@ -18,13 +18,16 @@ var grace = flag.Duration("grace", 10*time.Second, "aggregator: how long another
 
 // An aggregator runs the shards that fall to it. It keeps nothing itself, so scaling, a deploy and
 // a fail-over are all one thing: a shard opens somewhere, and reads its log.
-func runAggregator(running context.Context, w *hearsay.Worker) {
+func runAggregator(running context.Context, w *hearsay.Worker) (err error) {
 	member, stop := signal.NotifyContext(context.Background(), syscall.SIGUSR1)
 	defer stop()
 	log.Print("running")
 	var hosted sync.WaitGroup
 	stops, started := map[int]context.CancelFunc{}, time.Now()
 	for member.Err() == nil && rest(running) {
+		if err = showLife(w); err != nil {
+			break
+		}
 		members := len(must(w.Group(aggregators)))
 		for index := 0; index < shards; index++ {
 			isOwn := fallsTo(w, shardName(index), members, started)
@@ -44,6 +47,7 @@ func runAggregator(running context.Context, w *hearsay.Worker) {
 		check(w.RetireAtClose())
 		check(w.Close(running))
 	}
+	return err
 }
 
 // fallsTo reports whether this is the first of the shard's owners that has not been silent for long.

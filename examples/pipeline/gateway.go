@@ -10,6 +10,7 @@ import (
 	"log"
 	"net"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 	"sync"
@@ -29,19 +30,48 @@ type gateway struct {
 	reading sync.Mutex // A log is read into memory whole, so one at a time.
 }
 
-func runGateway(running context.Context, w *hearsay.Worker) {
-	g := &gateway{w: w}
-	http.HandleFunc("/write", g.write)
-	http.HandleFunc("/query", g.query)
+func runGateway(running context.Context, w *hearsay.Worker) error {
+	g, routes := &gateway{w: w}, http.NewServeMux()
+	routes.HandleFunc("/write", g.write)
+	routes.HandleFunc("/query", g.query)
 	listener := must(net.Listen("tcp", *listen))
 	log.Print("running, with HTTP on ", listener.Addr())
-	go func() { log.Fatal(http.Serve(listener, nil)) }()
+	server := http.Server{Handler: routes}
+	defer server.Close()
+	go func() {
+		if err := server.Serve(listener); err != http.ErrServerClosed {
+			log.Fatal(err)
+		}
+	}()
 	for rest(running) {
+		if err := showLife(w); err != nil {
+			return err
+		}
 		// Each write follows its own messages, but unread failures would stop later sends.
 		for _, outcome := range must(w.Outcomes()) {
 			check(w.Dismiss(outcome))
 		}
 	}
+	return nil
+}
+
+// readQuery refuses what `URL.Query` would drop or pass over, since the answer would be to another
+// question.
+func readQuery(r *http.Request, names ...string) (url.Values, error) {
+	query, err := url.ParseQuery(r.URL.RawQuery)
+	if err != nil {
+		return nil, fmt.Errorf("%w: escape each ; %% & and + in a value", err)
+	}
+	known := 0
+	for _, name := range names {
+		if len(query[name]) == 1 {
+			known++
+		}
+	}
+	if known != len(query) {
+		return nil, fmt.Errorf("give only %s, and each once", strings.Join(names, " and "))
+	}
+	return query, nil
 }
 
 // askShards asks all at once, and has a line for each that failed.
@@ -76,8 +106,12 @@ func (g *gateway) write(out http.ResponseWriter, r *http.Request) {
 }
 
 func readBatch(out http.ResponseWriter, r *http.Request) (number uint64, parts [shards][]byte, err error) {
-	source := r.URL.Query().Get("source")
-	number, err = strconv.ParseUint(r.URL.Query().Get("batch"), 10, 64)
+	query, err := readQuery(r, "source", "batch")
+	if err != nil {
+		return 0, parts, err
+	}
+	source := query.Get("source")
+	number, err = strconv.ParseUint(query.Get("batch"), 10, 64)
 	if r.Method != http.MethodPost || err != nil || number == 0 || source == "" || len(source) > maxKeyBytes || strings.Contains(source, "\n") {
 		return 0, parts, errors.New("POST to /write?source=NAME&batch=N, where N counts from 1")
 	}
@@ -123,11 +157,16 @@ func (g *gateway) deliver(ctx context.Context, shard string, number uint64, part
 
 // query sums the series whose keys begin with a prefix. It gives all of them, or an error.
 func (g *gateway) query(out http.ResponseWriter, r *http.Request) {
+	query, err := readQuery(r, "prefix")
+	if err != nil {
+		http.Error(out, err.Error(), http.StatusBadRequest)
+		return
+	}
 	var parts [shards]summary
 	ctx, cancel := context.WithTimeout(r.Context(), patience)
 	defer cancel()
 	failures := askShards(func(index int) (err error) {
-		parts[index], err = g.summaryOf(ctx, shardName(index), r.URL.Query().Get("prefix"))
+		parts[index], err = g.summaryOf(ctx, shardName(index), query.Get("prefix"))
 		return err
 	})
 	if failures != "" {

@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"hash/crc32"
@@ -26,25 +27,37 @@ var fleet = flag.String("fleet", "", "the fleet file, or a machine's run folder"
 func main() {
 	flag.Parse()
 	log.SetFlags(log.Lmicroseconds)
-	role := map[string]func(context.Context, *hearsay.Worker){"gateway": runGateway, aggregators: runAggregator}[flag.Arg(0)]
+	role := map[string]func(context.Context, *hearsay.Worker) error{"gateway": runGateway, aggregators: runAggregator}[flag.Arg(0)]
 	if role == nil || flag.NArg() != 2 {
 		log.Fatal("usage: pipeline [flags] gateway|aggregator NAME")
 	}
 
 	running, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM, syscall.SIGINT)
 	defer stop()
-	w := must(open(running, flag.Arg(1), flag.Arg(0)))
-	role(running, w)
-	w.Close(running) // It waits for no outcome, since sources send again whatever is cut short.
+	// The fleet removes the workers of a machine that is away for long, and they must join again.
+	// Only the first opening takes over, or two processes of one name would do so in turn.
+	for isFirst := true; ; isFirst = false {
+		w := must(open(running, flag.Arg(1), flag.Arg(0), isFirst))
+		err := role(running, w)
+		w.Close(running) // It waits for no outcome, since sources send again whatever is cut short.
+		if !errors.Is(err, hearsay.ErrEvicted) {
+			check(err)
+			return
+		}
+		log.Print("opening again: ", err)
+	}
 }
 
-// open moves the worker here, even from a machine that is unheard. If that one runs on, it can save
-// nothing more, and so confirms nothing.
-func open(ctx context.Context, name, group string) (*hearsay.Worker, error) {
+// open moves the worker here, and to take over does so even from a machine that is unheard. If that
+// one runs on, it can save nothing more, and so confirms nothing.
+func open(ctx context.Context, name, group string, takeOver bool) (*hearsay.Worker, error) {
 	return hearsay.Open(ctx, hearsay.Options{
-		Fleet: *fleet, Name: name, Group: group, Join: true, TakeOver: true, Confirm: hearsay.Manual,
+		Fleet: *fleet, Name: name, Group: group, Join: true, TakeOver: takeOver, Confirm: hearsay.Manual,
 	})
 }
+
+// showLife fails once the worker is evicted, which questions and outcomes do not.
+func showLife(w *hearsay.Worker) error { return w.BusyFor(0) }
 
 func shardName(index int) string { return fmt.Sprint("shard-", index) }
 

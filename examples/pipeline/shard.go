@@ -23,7 +23,7 @@ type shard struct {
 // runShard returns only with an error, which may be the context's.
 func runShard(ctx context.Context, name string) (err error) {
 	var s shard
-	if s.w, err = open(ctx, name, "shard"); err != nil {
+	if s.w, err = open(ctx, name, "shard", true); err != nil {
 		return err
 	}
 	defer s.w.Abandon()

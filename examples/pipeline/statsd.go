@@ -10,6 +10,8 @@ import (
 
 const maxKeyBytes = 1024
 
+var isType = map[string]bool{"c": true, "g": true, "ms": true, "h": true, "d": true, "s": true}
+
 func linesOf(text string) []string {
 	return strings.FieldsFunc(text, func(r rune) bool { return r == '\n' || r == '\r' })
 }
@@ -20,7 +22,7 @@ func parseLines(text string) (samples []row, err error) {
 	for _, line := range linesOf(text) {
 		sample, isValid := parseLine(line)
 		if !isValid {
-			return nil, fmt.Errorf("%.80q is not key:number|type[|@rate], with a key of 1 to %d bytes", line, maxKeyBytes)
+			return nil, fmt.Errorf("%.80q is not key:number|type[|@rate][|#tags], with a key of 1 to %d bytes, and a type of c, g, ms, h, d or s", line, maxKeyBytes)
 		}
 		sample.Time = now
 		samples = append(samples, sample)
@@ -31,18 +33,23 @@ func parseLines(text string) (samples []row, err error) {
 func parseLine(line string) (sample row, isValid bool) {
 	key, rest, _ := strings.Cut(line, ":")
 	fields := strings.Split(rest, "|")
+	if len(fields) < 2 || !isType[fields[1]] {
+		return sample, false
+	}
 	value, err := strconv.ParseFloat(fields[0], 64)
 	rate := 1.0
-	for _, field := range fields {
+	for _, field := range fields[2:] {
 		if err == nil && strings.HasPrefix(field, "@") {
 			rate, err = strconv.ParseFloat(field[1:], 64)
+		} else if !strings.HasPrefix(field, "#") {
+			return sample, false
 		}
 	}
 	sample = row{key, tally{Count: 1, Last: value}}
-	if len(fields) > 1 && fields[1] == "c" {
+	if fields[1] == "c" {
 		sample.Sum = value / rate
 	}
 	// No comparison holds for NaN. The bound on a counter keeps every sum finite, as JSON needs.
 	isInRange := math.Abs(value) <= math.MaxFloat64 && math.Abs(sample.Sum) <= math.MaxUint64 && rate > 0 && rate <= 1
-	return sample, err == nil && len(fields) > 1 && isInRange && key != "" && len(key) <= maxKeyBytes
+	return sample, err == nil && isInRange && key != "" && len(key) <= maxKeyBytes
 }

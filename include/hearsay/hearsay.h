@@ -364,6 +364,7 @@ hearsay_code hearsay_worker_next_finished_request(hearsay_worker* worker,
 hearsay_code hearsay_worker_watch_outcome(hearsay_worker* worker, hearsay_message_id id,
                                           hearsay_fate* fate);
 hearsay_code hearsay_worker_next_watched_outcome(hearsay_worker* worker, hearsay_message_id* id);
+void hearsay_worker_unwatch_outcome(hearsay_worker* worker, hearsay_message_id id);
 unsigned hearsay_worker_ready(hearsay_worker* worker, unsigned interest);
 void hearsay_worker_shorten_waits(hearsay_worker* worker);
 /* Give each send of such a wait a timeout above 0, or it keeps no place in line for room. */
@@ -804,6 +805,8 @@ hearsay_code hearsay_worker_hold(hearsay_worker* worker, hearsay_worker_id q, he
 /* The state's stamp is zeros if none was saved. */
 hearsay_code hearsay_worker_resume(hearsay_worker* worker, int64_t timeout_ns,
                                    const hearsay_state** state);
+/* The same in steps: a snapshot of one state, whose `next` goes on after HEARSAY_TIMED_OUT. */
+hearsay_code hearsay_worker_begin_resume(hearsay_worker* worker, hearsay_snapshot** snapshot);
 /* `stamp` may be null. */
 hearsay_code hearsay_worker_publish(hearsay_worker* worker, const void* state, size_t size,
                                     hearsay_stamp* stamp);

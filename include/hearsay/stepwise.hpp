@@ -52,6 +52,8 @@ class Stepwise {
   /// the message once, when another try is worthwhile.
   [[nodiscard]] virtual Result<Fate> watch_outcome(const MessageId& id) = 0;
   [[nodiscard]] virtual std::optional<MessageId> next_watched_outcome() = 0;
+  /// Takes that back. Call it when a wait is given up, since each watch takes some memory.
+  void unwatch_outcome(const MessageId& id);
 
   /// Which of these `Interest` bits hold, so that a loop need wake only those who wait for them.
   /// All do once the worker has closed or is evicted.

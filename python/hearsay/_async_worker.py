@@ -39,8 +39,7 @@ from ._modes import Confirm
 from ._native import Message
 from ._queries import Path
 from ._readable import Readable
-from ._resuming import Resuming
-from ._snapshot import NO_STATE_IN_TIME, POLL_SLICE, require_version
+from ._snapshot import NO_STATE_IN_TIME, POLL_SLICE, Snapshot, require_version
 from ._values import Fate, Interest, MessageId, Reply, Stamp, State, Track
 from ._waiting import (
     ROOM_SLICE,
@@ -323,14 +322,7 @@ class AsyncWorker(BaseWorker):
         It waits until no saved version can be later, and no earlier incarnation can save again,
         even one that still runs. Raises TimedOut.
         """
-        resuming = Resuming(timeout)
-        with resuming.explaining():
-            while True:
-                snapshot = self.snapshot(resuming.deadline.left(), workers=[self.id])
-                (state,) = [one async for one in snapshot]
-                if resuming.accepts(state):
-                    return state
-                await asyncio.sleep(resuming.rest())
+        return await anext(aiter(Snapshot(self, _native.begin_resume(self._handle), timeout)))
 
     async def open_log(
         self, timeout: float | None = None, *, replaces: Stamp | None = None
@@ -352,6 +344,17 @@ class AsyncWorker(BaseWorker):
 
     async def wait_for_outcome(self, id: MessageId, timeout: float | None = None) -> Fate:
         """As in `Worker`. Any number of tasks may wait at once."""
+        if not isinstance(id, MessageId):
+            # It may have been through JSON. This call refuses what is no id.
+            _native.wait_for_outcome(self._handle, id, 0)
+            id = id.id if isinstance(id, Message) else MessageId(*id)
+        try:
+            return await self._await_outcome(id, timeout)
+        finally:
+            if id not in self._lines and self._handle is not None:
+                _native.unwatch_outcome(self._handle, id)
+
+    async def _await_outcome(self, id: MessageId, timeout: float | None) -> Fate:
         deadline, waits = Deadline(timeout), slices(timeout, NO_OUTCOME_IN_TIME)
         # The first in line for outcomes watches for all. The other line lists who awaits this one.
         with Ticket(self._lines, ["outcomes", id]) as ticket:

@@ -1,11 +1,13 @@
-"""Asyncio tasks that wait for the same thing stand in a line, and only the first looks for it."""
+"""Tasks or greenlets that wait for one thing stand in a line, and only the first looks for it."""
 
 from __future__ import annotations
 
 import asyncio
+import importlib
 import math
 from collections import OrderedDict
 from collections.abc import Hashable, Iterable
+from typing import Self
 
 
 class Lines(dict[Hashable, "OrderedDict[Ticket, None]"]):
@@ -53,8 +55,23 @@ class Ticket:
         if self._moved_up is not None and not self._moved_up.done():
             self._moved_up.set_result(None)
 
-    def __enter__(self) -> Ticket:
+    def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *error: object) -> None:
         self.keep_only(())
+
+
+class GreenTicket(Ticket):
+    """For a greenlet, in one line."""
+
+    def __init__(self, lines: Lines, keys: Iterable[Hashable]) -> None:
+        self._leads = importlib.import_module("gevent.event").Event()
+        super().__init__(lines, keys)
+
+    def await_lead(self, timeout: float) -> None:
+        if not self.leads_any():
+            self._leads.wait(None if timeout == math.inf else max(timeout, 0))
+
+    def wake(self) -> None:
+        self._leads.set()

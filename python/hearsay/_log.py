@@ -11,8 +11,9 @@ from typing import TYPE_CHECKING, Self, TypeVar
 
 from . import _native
 from ._errors import TimedOut
+from ._lines import GreenTicket, Lines, Ticket
 from ._values import Stamp
-from ._waiting import Deadline, pause, turns
+from ._waiting import Deadline, pause, shares_its_thread, turns
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
@@ -24,6 +25,7 @@ T = TypeVar("T")
 # The agent's answers ring no descriptor. Most come within a millisecond.
 FIRST_REST = 0.0001
 LONGEST_REST = 0.02
+NO_TURN_IN_TIME = "the deadline passed while earlier appends waited for room"
 
 
 class Patience:
@@ -170,6 +172,14 @@ class AsyncRecords:
 
 
 class BaseStateLog(LogStream):
+    def __init__(self, owner: Queries, log: object, timeout: float | None) -> None:
+        super().__init__(owner, log, timeout)
+        # A row's later record must not pass an earlier one that waits for room.
+        self._lines = Lines()
+
+    def _append_now(self, record: ReadableBuffer) -> None:
+        _native.append_record(self._owner._handle, self._log, record)
+
     def commit(self) -> Stamp:
         """Makes all that has been appended one version, for `wait_for_copies`. It never waits."""
         return _native.commit_log(self._owner._handle, self._log)
@@ -195,23 +205,42 @@ class StateLog(BaseStateLog):
     """
 
     def append(self, record: ReadableBuffer, timeout: float | None = None) -> None:
-        """Waits for room if the disk is behind. Raises TooLarge or TimedOut."""
-        try:
-            return _native.append_record(self._owner._handle, self._log, record)
-        except TimedOut:
-            pass
-        wait(lambda: _native.append_record(self._owner._handle, self._log, record), timeout)
+        """Waits for room if the disk is behind. Raises TooLarge or TimedOut.
+
+        Greenlets' appends keep the order in which they began. Threads must order their own.
+        """
+        if not self._lines:
+            try:
+                return _native.append_record(self._owner._handle, self._log, record)
+            except TimedOut:
+                pass
+        if not shares_its_thread():
+            return wait(lambda: self._append_now(record), timeout)
+        deadline = Deadline(timeout)
+        with GreenTicket(self._lines, ["room"]) as ticket:
+            ticket.await_lead(deadline.left())
+            if not ticket.leads_any():
+                raise TimedOut(NO_TURN_IN_TIME)
+            wait(lambda: self._append_now(record), deadline.left())
 
 
 class AsyncStateLog(BaseStateLog):
     """`StateLog`, for an `AsyncWorker`."""
 
     async def append(self, record: ReadableBuffer, timeout: float | None = None) -> None:
-        """Waits for room if the disk is behind. Raises TooLarge or TimedOut."""
-        try:
-            return _native.append_record(self._owner._handle, self._log, record)
-        except TimedOut:
-            pass
-        await wait_in_task(
-            lambda: _native.append_record(self._owner._handle, self._log, record), timeout
-        )
+        """Waits for room if the disk is behind. Raises TooLarge or TimedOut.
+
+        Appends that overlap keep the order in which they began. A cancelled one appends nothing.
+        """
+        if not self._lines:
+            try:
+                return _native.append_record(self._owner._handle, self._log, record)
+            except TimedOut:
+                pass
+        deadline = Deadline(timeout)
+        with Ticket(self._lines, ["room"]) as ticket:
+            while not ticket.leads_any():
+                if deadline.left() <= 0:
+                    raise TimedOut(NO_TURN_IN_TIME)
+                await ticket.moves_up(deadline.left())
+            await wait_in_task(lambda: self._append_now(record), deadline.left())

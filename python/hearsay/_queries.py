@@ -180,7 +180,11 @@ class Queries(Handle):
 
         Without bytes, it gives only each version's stamp, size and machines.
         """
-        return Snapshot(self, workers, incarnation, timeout, with_bytes)
+        ids = None if workers is None else list(workers)
+        if ids == []:  # To the native call, that means all of them.
+            return Snapshot(self, None, timeout)
+        stream = _native.open_snapshot(self._handle, ids or (), incarnation, with_bytes)
+        return Snapshot(self, stream, timeout)
 
     def members(self, group: str | None = None) -> list[Member]:
         """The workers that are not retired, or those of one group, in order of id."""

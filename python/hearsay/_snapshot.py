@@ -3,14 +3,15 @@
 from __future__ import annotations
 
 import asyncio
+import itertools
 import threading
-from collections.abc import AsyncIterator, Iterable, Iterator
+from collections.abc import AsyncIterator, Iterator
 from typing import TYPE_CHECKING
 
 from . import _native
 from ._errors import Closed, Empty, Incompatible, OutOfReach, TimedOut
 from ._values import State, StateObstacle
-from ._waiting import SLICE, Deadline, QuickAnswers, pause, shares_its_thread, slices
+from ._waiting import SLICE, Deadline, QuickAnswers, pause, shares_its_thread
 
 if TYPE_CHECKING:
     from ._queries import Queries
@@ -31,24 +32,11 @@ class Snapshot:
 
     _ended_by: type[BaseException] | None = None
 
-    def __init__(
-        self,
-        queries: Queries,
-        workers: Iterable[int] | None,
-        incarnation: int,
-        timeout: float | None,
-        with_bytes: bool = True,
-    ) -> None:
+    def __init__(self, queries: Queries, stream: object, timeout: float | None) -> None:
         self._queries = queries
+        self._stream = stream
         self._deadline = Deadline(timeout)
         self._reading = threading.Lock()
-        ids = None if workers is None else list(workers)
-        # To the native call, no ids means all of them.
-        self._stream = (
-            None
-            if ids == []
-            else _native.open_snapshot(queries._handle, ids or (), incarnation, with_bytes)
-        )
 
     def _next(self, wait: float) -> State | None:
         """None if nothing came in that time. Raises Whole at the end."""
@@ -57,6 +45,11 @@ class Snapshot:
                 try:
                     # The stream uses the handle, which this call keeps alive or finds closed.
                     return _native.next_state(self._queries._handle, self._stream, wait)
+                except TimedOut:
+                    # The library's own sentence says what is in the way.
+                    if self._deadline.left() <= 0:
+                        raise
+                    return None
                 except Empty:
                     self._stream = None
         if self._ended_by is None:
@@ -64,7 +57,7 @@ class Snapshot:
         raise TimedOut(NO_STATE_IN_TIME) if self._ended_by is TimedOut else Closed(GIVEN_UP)
 
     def _waits(self, longest: float) -> Iterator[float]:
-        return slices(self._deadline.left(), NO_STATE_IN_TIME, longest)
+        return map(self._deadline.slice, itertools.repeat(longest))
 
     def __iter__(self) -> Iterator[State]:
         return States(self)
@@ -129,16 +122,12 @@ class AsyncStates:
         return state
 
 
-def refuse_log(state: State) -> None:
-    if state.obstacle == StateObstacle.KEPT_AS_LOG:
-        raise Incompatible("that worker keeps its state in a log")
-
-
 def require_version(state: State) -> State:
     """What `fetch` makes of its subject's entry."""
     if state.stamp.known:
         return state
-    refuse_log(state)
+    if state.obstacle == StateObstacle.KEPT_AS_LOG:
+        raise Incompatible("that worker keeps its state in a log")
     if state.out_of_reach:
         raise OutOfReach("the machines that keep that state are out of reach")
     raise Empty("no published state is known")

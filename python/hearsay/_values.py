@@ -4,7 +4,7 @@ The native module fills each tuple by position.
 """
 
 from enum import IntFlag, StrEnum, auto
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 
 class Interest(IntFlag):
@@ -142,13 +142,33 @@ class Stamp(NamedTuple):
 
 
 class MessageId(NamedTuple):
-    """Names a message. `number` counts from 1 on each channel and sender incarnation."""
+    """Names a message. `number` counts from 1 on each channel and sender incarnation.
+
+    Ids are ordered by channel, and then in the order of sending. So `first <= id <= last` says
+    whether an outcome covers one.
+    """
 
     sender: int
     receiver: int
     incarnation: int
     number: int
     track: Track = Track.ORDINARY
+
+    def __lt__(self, other: tuple[Any, ...]) -> bool:
+        return _by_channel(self) < _by_channel(other)
+
+    def __le__(self, other: tuple[Any, ...]) -> bool:
+        return _by_channel(self) <= _by_channel(other)
+
+    def __gt__(self, other: tuple[Any, ...]) -> bool:
+        return _by_channel(self) > _by_channel(other)
+
+    def __ge__(self, other: tuple[Any, ...]) -> bool:
+        return _by_channel(self) >= _by_channel(other)
+
+
+def _by_channel(id: tuple[Any, ...]) -> tuple[Any, ...]:
+    return id[:2] + id[4:] + id[2:4]
 
 
 class Reply(NamedTuple):

@@ -25,8 +25,7 @@ from ._log import StateLog
 from ._modes import Confirm
 from ._native import Message
 from ._queries import BlockingQueries, Path
-from ._resuming import Resuming
-from ._snapshot import POLL_SLICE
+from ._snapshot import POLL_SLICE, Snapshot
 from ._values import Fate, Interest, MessageId, Reply, Stamp, State, Track
 from ._waiting import (
     ROOM_SLICE,
@@ -261,13 +260,8 @@ class Worker(BaseWorker, BlockingQueries):
         It waits until no saved version can be later, and no earlier incarnation can save again,
         even one that still runs. Raises TimedOut.
         """
-        resuming = Resuming(timeout)
-        with resuming.explaining():
-            while True:
-                (state,) = self.snapshot(resuming.deadline.left(), workers=[self.id])
-                if resuming.accepts(state):
-                    return state
-                pause(resuming.rest())
+        (state,) = Snapshot(self, _native.begin_resume(self._handle), timeout)
+        return state
 
     def open_log(self, timeout: float | None = None, *, replaces: Stamp | None = None) -> StateLog:
         """`resume`, for state that is kept as a log. An incarnation opens it once.

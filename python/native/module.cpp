@@ -359,12 +359,18 @@ PyObject* open_snapshot(hearsay_queries* queries, const WorkerIds& workers,
   return capsule<hearsay_snapshot_destroy>(code, snapshot);
 }
 
+PyObject* begin_resume(hearsay_worker* worker) {
+  hearsay_snapshot* snapshot = nullptr;
+  const auto code = hearsay_worker_begin_resume(worker, &snapshot);
+  return capsule<hearsay_snapshot_destroy>(code, snapshot);
+}
+
 // The snapshot's owner is passed to keep it alive during the call.
 PyObject* next_state(hearsay_queries* /*owner*/, hearsay_snapshot* snapshot, Time timeout) {
   const hearsay_state* state = nullptr;
   const auto next = [&] { return hearsay_snapshot_next(snapshot, timeout.ns, &state); };
   const auto code = timeout.ns == 0 ? next() : without_gil(next);
-  return result_unless(HEARSAY_TIMED_OUT, code, state);
+  return result(code, state);
 }
 
 // No log callback: the agent's thread must never wait for the GIL.
@@ -392,6 +398,7 @@ PyMethodDef functions[] = {
     exported<wait_for_outcome>("wait_for_outcome"),
     exported<watch_outcome>("watch_outcome"),
     exported<next_id<hearsay_worker_next_watched_outcome>>("next_watched_outcome"),
+    exported<kPlain<hearsay_worker_unwatch_outcome>>("unwatch_outcome"),
     exported<ready>("ready"),
     exported<kPlain<hearsay_worker_shorten_waits>>("shorten_waits"),
     exported<reply>("reply"),
@@ -446,6 +453,7 @@ PyMethodDef functions[] = {
     exported<publish>("publish"),
     exported<wait_for_copies>("wait_for_copies"),
     exported<open_snapshot>("open_snapshot"),
+    exported<begin_resume>("begin_resume"),
     exported<next_state>("next_state"),
     exported<open_log>("open_log"),
     exported<read_log>("read_log"),

@@ -1,6 +1,7 @@
 #include "c/answer.hpp"
 #include "c/boundary.hpp"
 #include "c/convert.hpp"
+#include "client/resuming.hpp"
 
 using namespace hearsay;
 using namespace hearsay::c;
@@ -43,6 +44,10 @@ hearsay_code hearsay_worker_resume(hearsay_worker* worker, int64_t timeout_ns,
       *state = release(std::move(found));
     });
   });
+}
+
+hearsay_code hearsay_worker_begin_resume(hearsay_worker* worker, hearsay_snapshot** snapshot) {
+  return guard([&] { return hand_over(begin_resume(*object(worker)), snapshot); });
 }
 
 hearsay_code hearsay_worker_publish(hearsay_worker* worker, const void* state, size_t size,

@@ -176,6 +176,10 @@ hearsay_code hearsay_worker_next_watched_outcome(hearsay_worker* worker, hearsay
   });
 }
 
+void hearsay_worker_unwatch_outcome(hearsay_worker* worker, hearsay_message_id id) {
+  object(worker)->stepwise().unwatch_outcome(from_c(id));
+}
+
 unsigned hearsay_worker_ready(hearsay_worker* worker, unsigned interest) {
   return object(worker)->stepwise().ready(interest);
 }

@@ -41,15 +41,18 @@ struct Restoration {
 enum class Order : std::uint8_t { not_later, later, seems_later, unsure };
 
 // Whether the saved state is later than a version that the fleet has. With no stamp it is not.
-// A stamp ranks first by the worker's moves, which a fleet file from a backup counts anew. So a
-// version with fewer moves and a later era may be from before the move, or from a later boot. Only
-// the clock of the snapshot's host could tell, and nothing checks that.
+// A fleet has a lower stamp than its backup only after a loss, and may have saved since. A stamp
+// ranks first by the worker's moves, which the loss may have undone, and then by its machine's
+// boot. So the stamps of a worker that has moved show their order only within one incarnation.
+// Otherwise only the clock of the snapshot's host could tell, and nothing checks that.
 Order compare(const SavedState& saved, Stamp current, const Options& options) {
   if (saved.stamp <= current) return Order::not_later;
   const std::uint64_t era = era_of(current.incarnation);
-  const bool is_from_before = era <= era_of(saved.stamp.incarnation);
-  if (is_from_before && saved.names_worker) return Order::later;
-  if (!is_from_before && start_of_era(era) > saved.taken_at) return Order::unsure;
+  const bool is_same_stay = least_moves_of(saved.stamp.incarnation) == 0 ||
+                            saved.stamp.incarnation == current.incarnation;
+  if (is_same_stay && saved.names_worker) return Order::later;
+  if (era > era_of(saved.stamp.incarnation) && start_of_era(era) > saved.taken_at)
+    return Order::unsure;
   return options.saved.unchecked ? Order::later : Order::seems_later;
 }
 

@@ -85,6 +85,9 @@ class Writer {
     const Result<Stamp> commit = options_.folder ? add_log_file(worker, state, queries)
                                  : options_.json ? fail(Errc::too_large, "only --out saves logs")
                                                  : Result<Stamp>(state.newer);
+    // It has retired meanwhile.
+    if (!commit && commit.error().code == Errc::unknown_worker)
+      return add(worker, {.worker = state.worker});
     if (commit) {
       State shown = state;
       shown.stamp = *commit;

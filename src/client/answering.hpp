@@ -10,6 +10,7 @@
 #include "client/row_interest.hpp"
 #include "client/snapshot.hpp"
 #include "client/view_reader.hpp"
+#include "client/wait_limit.hpp"
 #include "client/watch.hpp"
 
 namespace hearsay {
@@ -75,9 +76,10 @@ class Answering : public Interface {
     ExactQuestion question(q);
     // A worker that has closed may still ask, but its close ends the waits that have begun.
     const bool was_closed = is_closed();
+    WaitLimit limit(deadline, &are_waits_short_, os::now());
     for (Time asked_at = os::now();; os::sleep_until(os::now() + kMillisecond)) {
       if (!was_closed && is_closed()) return fail(Errc::closed);
-      const bool is_due = Clock::now() >= deadline;
+      const bool is_due = limit.has_passed(os::now());
       auto result = handle().consult([&](const ViewReader& reader, Time now) {
         return question.poll(view_, reader, by_columns(reader, options, excluded_), interest_,
                              is_due, now);
@@ -149,7 +151,8 @@ class Answering : public Interface {
       handle().glance(
           [&](const ViewReader& reader, Time) { return reader.note_fetched(q, version, event); });
     };
-    return make_snapshot({[this] { return handle().check_in(); }, note_fetched}, options, deadline);
+    return make_snapshot({[this] { return handle().check_in(); }, note_fetched, &are_waits_short_},
+                         options, deadline);
   }
 
   std::vector<Member> members() final { return by_id(members_from(0, SIZE_MAX)); }
@@ -221,6 +224,7 @@ class Answering : public Interface {
   os::Origin origin_;
   MappedView view_;       // Guarded by the handle's lock.
   ArenaHold arena_hold_;  // Likewise.
+  std::atomic<bool> are_waits_short_ = false;
   const std::shared_ptr<const void> log_ticket_ =
       std::make_shared<char>();  // Each open log has one.
 

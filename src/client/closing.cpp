@@ -23,8 +23,11 @@ Result<> unsettled_at_close(const Result<>& flushed) {
 
 }  // namespace
 
+void SeatedWorker::operator delete(SeatedWorker* worker, std::destroying_delete_t) {
+  if (!worker->origin_.forked()) ::delete worker;
+}
+
 SeatedWorker::~SeatedWorker() {
-  if (origin_.forked()) return;
   {
     const std::lock_guard lock(tether_->mutex);
     tether_->worker = nullptr;
@@ -73,6 +76,16 @@ Result<Fate> SeatedWorker::watch_outcome(const MessageId& id) {
   return fate;
 }
 
+void Stepwise::unwatch_outcome(const MessageId& id) {
+  static_cast<SeatedWorker*>(this)->forget_watch(id);
+}
+
+void SeatedWorker::forget_watch(const MessageId& id) {
+  if (origin_.forked()) return;
+  const Call call(*this, Call::RoughTime{});
+  endpoint_.ledger().unwatch(id);
+}
+
 std::optional<MessageId> SeatedWorker::next_watched_outcome() {
   if (origin_.forked()) return std::nullopt;
   const Call call(*this, Call::RoughTime{});
@@ -116,14 +129,20 @@ Result<> SeatedWorker::set_queue_grace(Duration grace) {
 Result<> SeatedWorker::flush(Call& call, Ledger::Target target, Deadline deadline,
                              std::uint64_t line) {
   Ledger& ledger = endpoint_.ledger();
-  auto waited = wait_for(call, {kOutcomes, line, ledger.sent()}, deadline, [&] {
+  Result<> verdict;
+  const auto judge = [&] {
+    ledger.drop_reached_targets();
+    verdict = ledger.verdict(target);
+  };
+  // Judged at once: another thread may make this attempt, and a third read the outcomes after it.
+  Result<> waited = wait_for(call, {kOutcomes, line, ledger.sent()}, deadline, [&] {
     const bool is_reached = ledger.reached(target);
-    if (!is_reached) endpoint_.note_flushing();
+    is_reached ? judge() : endpoint_.note_flushing();
     return is_reached;
   });
   if (!waited && waited.error().code != Errc::timed_out) return waited;
-  ledger.drop_reached_targets();
-  return ledger.verdict(target);
+  if (!waited) judge();
+  return verdict;
 }
 
 Result<> SeatedWorker::flush(Deadline deadline) {
@@ -186,11 +205,12 @@ Result<> SeatedWorker::try_to_apply(const Call& call, std::optional<Applicant>& 
 Result<> SeatedWorker::apply_for(Call& call, ApplicationForm::Wish wish, Deadline deadline) {
   const Stage stage = stage_;
   std::optional<Applicant> attempt;
+  WaitLimit limit(deadline, &are_waits_short_, call.now);
   for (Time nap = kMillisecond / 2;; nap = std::min(2 * nap, kLongestApplicantsNap)) {
     Result<> ruling = try_to_apply(call, attempt, wish);
     if (ruling) return ruling;
     const Errc code = ruling.error().code;
-    if (code != Errc::timed_out && (code != Errc::no_agent || Clock::now() >= deadline))
+    if (code != Errc::timed_out && (code != Errc::no_agent || limit.has_passed(os::now())))
       return ruling;
     call.leave();
     os::sleep_until(call.now + nap);

@@ -43,6 +43,10 @@ class RecentFailures {
 class OutcomeWatches {
  public:
   void add(const MessageId& id) { open_.insert(id); }
+  void remove(const MessageId& id) {
+    open_.erase(id);
+    over_.erase(id);
+  }
   // Moves on those for which `is_over`, which a channel's become in order.
   void review(const std::function<bool(const MessageId&)>& is_over);
   [[nodiscard]] bool any_over() const { return !over_.empty(); }

@@ -70,6 +70,7 @@ class Ledger {
   Result<Fate> fate_of(const MessageId& id);
   // As in `Stepwise`, for a message that has none.
   void watch(const MessageId& id) { watches_.add(id); }
+  void unwatch(const MessageId& id) { watches_.remove(id); }
   [[nodiscard]] bool has_watched_outcome();
   std::optional<MessageId> next_watched_outcome();
 

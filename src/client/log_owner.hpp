@@ -16,6 +16,11 @@ struct LogOwner {
     if (observer->origin_.forked()) return fail(Errc::forked);
     return observer->check_in();
   }
+  // For a `WaitLimit`.
+  static const std::atomic<bool>* are_waits_short(Queries& handle) {
+    auto* const worker = dynamic_cast<SeatedWorker*>(&handle);
+    return worker != nullptr ? &worker->are_waits_short_ : nullptr;
+  }
   static std::shared_ptr<const void> take_ticket(Queries& handle) {
     auto* const worker = dynamic_cast<SeatedWorker*>(&handle);
     return worker != nullptr ? worker->log_ticket_ : static_cast<ViewObserver&>(handle).log_ticket_;

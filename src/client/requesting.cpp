@@ -32,9 +32,13 @@ Result<MessageId> SeatedWorker::send_request(WorkerId peer, Bytes payload, Deadl
 
 Result<Reply> SeatedWorker::request(WorkerId peer, Bytes payload, Deadline deadline,
                                     std::uint64_t tag) {
-  return send_request(peer, payload, deadline, tag, deadline).and_then([&](const MessageId& sent) {
-    return wait_for_reply(sent, kNever);
-  });
+  return send_request(peer, payload, deadline, tag, deadline)
+      .and_then([&](const MessageId& sent) -> Result<Reply> {
+        Result<Reply> reply = wait_for_reply(sent, kNever);
+        if (reply || reply.error().code != Errc::empty) return reply;
+        cancel_request(sent);  // Only `shorten_waits` leaves it open.
+        return fail(Errc::timed_out, "the wait for the reply was cut short");
+      });
 }
 
 Result<> SeatedWorker::await_result(Call& call, const MessageId& request, Deadline until,

@@ -1,7 +1,7 @@
 // What a worker may resume from.
 #pragma once
 
-#include <hearsay/state.hpp>
+#include <hearsay/worker.hpp>
 
 namespace hearsay {
 
@@ -18,5 +18,11 @@ inline StateObstacle doubt_about(const State& state) {
 }
 
 inline bool is_sure(const State& state) { return doubt_about(state) == StateObstacle::none; }
+
+// For a wait that has timed out.
+std::string explain_uncertainty(StateObstacle doubt);
+
+// `Worker::resume`, as a stream of that one state. It does not wait.
+Result<std::unique_ptr<StateStream>> begin_resume(Worker& worker);
 
 }  // namespace hearsay

@@ -54,6 +54,10 @@ Result<> RoomVisit::check_in() const {
   });
 }
 
+WaitLimit RoomVisit::limit_at(Deadline deadline, Time now) const {
+  return {deadline, LogOwner::are_waits_short(handle_), now};
+}
+
 void RoomVisit::call() const {
   header().log_calls.fetch_add(1);
   bell_.ring();

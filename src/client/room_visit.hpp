@@ -6,6 +6,7 @@
 #include "base/error.hpp"
 #include "client/log_access.hpp"
 #include "client/mapped_view.hpp"
+#include "client/wait_limit.hpp"
 #include "os/bell.hpp"
 #include "os/clock.hpp"
 #include "os/futex.hpp"
@@ -35,15 +36,15 @@ class RoomVisit {
   template <class Attempt>
   std::invoke_result_t<Attempt> wait(Deadline deadline, Errc passing, Attempt attempt) const {
     if (is_forked()) return fail(Errc::forked);
-    for (;;) {
+    for (std::optional<WaitLimit> limit;;) {
       const std::uint32_t seen = header().futex.load();
       auto result = attempt();
       if (result || result.error().code != passing) return result;
       if (const Result<> able = check_in(); !able) return fail(able.error());
       const Time now = os::now();
-      const Time until = os::to_time(deadline);
-      if (now >= until) return fail(Errc::timed_out, std::move(result.error().detail));
-      os::futex_wait(header().futex, seen, std::min(until, now + kLookAgainEvery));
+      if (!limit) limit = limit_at(deadline, now);
+      if (limit->has_passed(now)) return fail(Errc::timed_out, std::move(result.error().detail));
+      os::futex_wait(header().futex, seen, std::min(limit->until(), now + kLookAgainEvery));
     }
   }
 
@@ -57,6 +58,7 @@ class RoomVisit {
 
  private:
   [[nodiscard]] DesksHeader& header() const { return Desks{desks_.data(), {}}.header(); }
+  [[nodiscard]] WaitLimit limit_at(Deadline deadline, Time now) const;
   void call() const;
 
   os::Origin origin_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <hearsay/stepwise.hpp>
+#include <new>
 
 #include "client/admission.hpp"
 #include "client/answering.hpp"
@@ -22,6 +23,9 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwi
  public:
   SeatedWorker(Admission admission, const WorkerOptions& options);
   ~SeatedWorker() override;
+  // A forked child leaks it. Threads that are gone there may have been changing any member, and
+  // some members point to their stacks. The child has neither its descriptors nor its mappings.
+  void operator delete(SeatedWorker* worker, std::destroying_delete_t);
 
   [[nodiscard]] WorkerId id() const override { return endpoint_.public_id(); }
   [[nodiscard]] Incarnation incarnation() const override { return endpoint_.incarnation(); }
@@ -69,6 +73,7 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwi
   Result<Fate> wait_for_outcome(const MessageId& id, Deadline deadline) override;
   Result<Fate> watch_outcome(const MessageId& id) override;
   std::optional<MessageId> next_watched_outcome() override;
+  void forget_watch(const MessageId& id);
   Result<> dismiss(const Outcome& outcome) override;
   void dismiss_lost_outcomes() override;
   void stop_receiving(Drain drain, From from) override;
@@ -159,6 +164,8 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwi
   Result<> await_result(Call& call, const MessageId& request, Deadline until, bool ends_at_signal);
   Result<> post_reply(const MessageId& request, Bytes payload, const Deadline* deadline);
   void count_send(Call& call, const Result<MessageId>& result);
+  template <class Attempt>
+  Result<> wait_for_room(Call& call, std::uint64_t line, Deadline deadline, Attempt attempt);
   void await_room(Call& call, Result<MessageId>& result, WorkerId peer, Bytes payload,
                   Deadline deadline, const Postage& postage);
   Result<> rest_in_stream(Call& call, Deadline deadline, From from);
@@ -205,7 +212,6 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker>, public Stepwi
   Time called_at_ = 0;
   os::KernelTick kernel_tick_;
   bool evicted_ = false;
-  bool are_waits_short_ = false;
   Waiters waiters_{mutex_};
   // What keeps the pages of this incarnation's log from the disk.
   std::function<LogTrouble()> log_trouble_ = [] { return LogTrouble::none; };

@@ -3,6 +3,7 @@
 #include "base/error.hpp"
 #include "client/fetcher.hpp"
 #include "client/public_ids.hpp"
+#include "client/wait_limit.hpp"
 #include "os/bell.hpp"
 #include "os/clock.hpp"
 #include "os/futex.hpp"
@@ -143,7 +144,7 @@ Result<std::optional<State>> DeskSnapshot::make_public(State state, const Visit&
 
 Result<std::optional<State>> DeskSnapshot::next(Deadline deadline) {
   if (origin_.forked()) return fail(Errc::forked);
-  const Time until = os::to_time(std::min(deadline, deadline_));
+  WaitLimit limit(std::min(deadline, deadline_), owner_.are_waits_short, os::now());
   if (!left_out_.empty()) {
     State state{.worker = left_out_.back(),
                 .stamp = {},
@@ -168,10 +169,10 @@ Result<std::optional<State>> DeskSnapshot::next(Deadline deadline) {
       if (visit.fetcher.left() == 0) visit_.reset();
       return entry;
     }
-    if (now >= until) return explain_timeout();
-    os::futex_wait(
-        visit.desks.header().futex, seen,
-        std::min(until, now + (visit.fetcher.has_desk() ? kLookUpEvery : kLookForDeskEvery)));
+    if (limit.has_passed(now)) return explain_timeout();
+    os::futex_wait(visit.desks.header().futex, seen,
+                   std::min(limit.until(),
+                            now + (visit.fetcher.has_desk() ? kLookUpEvery : kLookForDeskEvery)));
   }
   return std::nullopt;
 }

@@ -1,6 +1,7 @@
 // `StateStream`: a `Fetcher`, with the mapping of the desks and waiting around it.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <hearsay/state.hpp>
 
@@ -13,6 +14,7 @@ struct SnapshotOwner {
   // Shows life, and returns the view that the handle now reads, or why it cannot go on.
   std::function<Result<MappedView>()> check_in;
   std::function<void(WorkerId, Stamp version, Stamp event)> note_fetched;
+  const std::atomic<bool>* are_waits_short = nullptr;  // As in `WaitLimit`.
 };
 
 // What the witnesses say of the agent's fleet record. Unless there is an `impasse`, the names that

@@ -26,10 +26,8 @@ void Waiters::Waiter::leave_others() {
   Waiter*& lookout = all_.lookout_for(wish_.reason);
   if (lookout != this) return;
   lookout = nullptr;
-  const auto next = all_.followers_.lower_bound(WaitWish{wish_.reason});
-  if (next == all_.followers_.end() || next->wish_.reason != wish_.reason) return;
-  lookout = &*next;
-  all_.call(next);
+  if (Heads heads = all_.heads_of(wish_.reason); !heads.empty()) lookout = &*heads.begin();
+  if (lookout != nullptr) all_.call(all_.followers_.iterator_to(*lookout));
 }
 
 void Waiters::Waiter::follow(Attempt attempt) {
@@ -43,20 +41,32 @@ Waiters::Followers::iterator Waiters::call(const Followers::iterator& follower) 
   return followers_.erase(follower);
 }
 
+Waiters::Heads Waiters::heads_of(std::uint32_t reason) {
+  constexpr auto kLastPlace = std::numeric_limits<std::uint64_t>::max();
+  Heads heads;
+  for (auto next = followers_.lower_bound(WaitWish{reason});
+       next != followers_.end() && next->wish_.reason == reason;
+       next = followers_.upper_bound(WaitWish{reason, next->wish_.line, kLastPlace})) {
+    heads.insert(*next);
+  }
+  return heads;
+}
+
 void Waiters::serve(std::uint32_t reason, Time now) {
-  auto next = followers_.lower_bound(WaitWish{reason});
-  while (next != followers_.end() && next->wish_.reason == reason) {
+  for (Heads heads = heads_of(reason); !heads.empty();) {
+    Waiter& head = *heads.begin();
+    heads.erase(heads.begin());
     try {
-      next->is_served_ = next->attempt_(now);
+      head.is_served_ = head.attempt_(now);
+      if (!head.is_served_) continue;
     } catch (const std::bad_alloc&) {
       // It tries by itself, so that the exception is thrown in the right thread.
-      next = call(next);
-      continue;
+      head.is_served_ = false;
     }
-    constexpr auto kLastPlace = std::numeric_limits<std::uint64_t>::max();
-    next = next->is_served_
-               ? call(next)
-               : followers_.upper_bound(WaitWish{reason, next->wish_.line, kLastPlace});
+    const auto next = call(followers_.iterator_to(head));
+    if (next != followers_.end() && next->wish_.reason == reason &&
+        next->wish_.line == head.wish_.line)
+      heads.insert(*next);
   }
 }
 

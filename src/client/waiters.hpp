@@ -15,6 +15,7 @@ namespace hearsay {
 struct WaitWish {
   std::uint32_t reason = 0;  // One bit of `kWakeAll`.
   // Within a line, no wish comes true before those with a lower place, or an equal but older one.
+  // Among lines, the lowest place is tried first.
   std::uint64_t line = 0;
   std::uint64_t place = 0;
   friend auto operator<=>(const WaitWish&, const WaitWish&) = default;
@@ -25,6 +26,8 @@ struct WaitWish {
 // come true, or until the lookout leaves and one must take its place. Invariant: a reason that has
 // such followers has a lookout. All of this is guarded by the handle's lock.
 class Waiters {
+  using HeadHook = boost::intrusive::set_member_hook<>;
+
  public:
   // Tries to end a wait, on any thread, at that time.
   using Attempt = std::function<bool(Time)>;
@@ -77,6 +80,7 @@ class Waiters {
     bool is_nested_ = false;
     bool is_served_ = false;
     os::Berth berth_;
+    HeadHook as_head_;
   };
 
   explicit Waiters(CallLock& lock) : lock_(lock) {}
@@ -95,7 +99,17 @@ class Waiters {
     const WaitWish& operator()(const Waiter& waiter) const { return waiter.wish_; }
   };
   using Followers = boost::intrusive::multiset<Waiter, boost::intrusive::key_of_value<WishOf>>;
+  struct PlaceOf {
+    using type = std::uint64_t;
+    const std::uint64_t& operator()(const Waiter& waiter) const { return waiter.wish_.place; }
+  };
+  using Heads =
+      boost::intrusive::multiset<Waiter,
+                                 boost::intrusive::member_hook<Waiter, HeadHook, &Waiter::as_head_>,
+                                 boost::intrusive::key_of_value<PlaceOf>>;
 
+  // The first follower in each of that reason's lines.
+  Heads heads_of(std::uint32_t reason);
   Waiter*& lookout_for(std::uint32_t reason) { return lookouts_[std::countr_zero(reason)]; }
   Followers::iterator call(const Followers::iterator& follower);
 

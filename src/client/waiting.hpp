@@ -58,19 +58,17 @@ template <class Attempt>
   if (attempt()) return {};
   const Stage stage = stage_;
   call.read_clock();
-  Time until = os::to_time(deadline);
+  WaitLimit limit(deadline, &are_waits_short_, call.now);
   const bool is_for_arrival = (wish.reason & kWakeArrivals) != 0;
   Time spin_until = is_for_arrival ? start_spinning(call.now) : 0;
-  const Time short_end = call.now + kLifeEvery;
   std::optional<Errc> obstacle;
   Waiters::Waiter own(waiters_, wish);
   do {
-    if (are_waits_short_) until = std::min(until, short_end);
-    if (call.now >= until &&
-        ((are_waits_short_ && until == short_end) || os::has_passed(deadline, until))) {
+    if (limit.has_passed(call.now)) {
       obstacle = Errc::timed_out;
       break;
     }
+    const Time until = limit.until();
     if (is_for_arrival) received_in_a_row_ = 0;
     if (is_for_arrival && look_for_quota(call)) {
       if (is_under_quota_.load(std::memory_order_relaxed)) spin_until = 0;

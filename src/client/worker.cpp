@@ -24,19 +24,21 @@ constexpr Interest interest_in(From from) {
   return from == From::any ? kMessages : from == From::urgent ? kUrgentMessages : kOrdinaryMessages;
 }
 
+// When this thread began to wait for room, unless it has had some since. So a wait that is made of
+// slices keeps its age.
+thread_local Time without_room_since = kEndOfTime;
+
 // Sends that one claim would cover stand in one line.
-WaitWish wish_for_room(WorkerId peer, Bytes payload, const Postage& postage) {
+std::uint64_t line_for_room(WorkerId peer, Bytes payload, const Postage& postage) {
   const std::uint64_t blocks =
       send_blocks_for(postage.label.bytes(postage.track).size() + payload.size());
   const bool is_request = postage.track == Track::urgent && postage.label.is_request;
-  return {kRoom, std::uint64_t{peer} << 32 | blocks << 4 | index_of(postage.track) << 2 |
-                     (is_request ? 2U : 0U)};
+  return std::uint64_t{peer} << 32 | blocks << 4 | index_of(postage.track) << 2 |
+         (is_request ? 2U : 0U);
 }
 
 // A line of its own, for a wait that is like no other.
-WaitWish lone_wish_for_room(const void* waiter) {
-  return {kRoom, reinterpret_cast<std::uintptr_t>(waiter) | 1};
-}
+std::uint64_t lone_line(const void* waiter) { return reinterpret_cast<std::uintptr_t>(waiter) | 1; }
 
 }  // namespace
 
@@ -115,6 +117,17 @@ Result<MessageId> SeatedWorker::send(WorkerId peer, Bytes payload, Deadline dead
   return post(peer, payload, postage_of(options), &deadline);
 }
 
+// Room goes to whoever has waited longest.
+template <class Attempt>
+Result<> SeatedWorker::wait_for_room(Call& call, std::uint64_t line, Deadline deadline,
+                                     Attempt attempt) {
+  const Time since = std::min(without_room_since, call.now);
+  Result<> waited =
+      wait_for(call, {kRoom, line, static_cast<std::uint64_t>(since)}, deadline, attempt);
+  without_room_since = waited ? kEndOfTime : since;
+  return waited;
+}
+
 // A stream that keeps moving gains nothing from spare memory, and would only wait longer in it.
 void SeatedWorker::await_room(Call& call, Result<MessageId>& result, WorkerId peer, Bytes payload,
                               Deadline deadline, const Postage& postage) {
@@ -136,8 +149,8 @@ void SeatedWorker::await_room(Call& call, Result<MessageId>& result, WorkerId pe
       if (attempt(Spare::leave)) return;
     }
   }
-  const Result<> waited = wait_for(call, wish_for_room(peer, payload, postage), deadline,
-                                   [&] { return attempt(Spare::take); });
+  const Result<> waited = wait_for_room(call, line_for_room(peer, payload, postage), deadline,
+                                        [&] { return attempt(Spare::take); });
   if (!waited) result = fail(waited.error());
 }
 
@@ -163,8 +176,7 @@ std::vector<Result<MessageId>> SeatedWorker::send_to_all(std::span<const WorkerI
     };
     if (!deadline) {
       attempt();
-    } else if (const Result<> waited =
-                   wait_for(call, lone_wish_for_room(&call), *deadline, attempt);
+    } else if (const Result<> waited = wait_for_room(call, lone_line(&call), *deadline, attempt);
                !waited) {
       refuse_rest(waited.error());
     }

@@ -84,8 +84,7 @@ inline void sleep_until(Time instant) {
   clock_nanosleep(CLOCK_BOOTTIME, TIMER_ABSTIME, &until, nullptr);
 }
 
-// Repeats `attempt` while it fails with `transient`, and returns its last result. A cancellation
-// acts between attempts.
+// Repeats `attempt` while it fails with `transient`, and returns its last result.
 template <class Attempt>
 auto retry_until(Time deadline, Errc transient, Attempt attempt) {
   // Hundreds of processes may be waiting for the one that their attempts take the CPU from.
@@ -96,7 +95,6 @@ auto retry_until(Time deadline, Errc transient, Attempt attempt) {
     auto result = attempt();
     if (result || result.error().code != transient || now() >= deadline) return result;
     sleep_until(std::min(now() + pause, deadline));
-    pthread_testcancel();
   }
 }
 

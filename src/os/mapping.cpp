@@ -32,8 +32,8 @@ Result<Mapping> Mapping::open(const std::filesystem::path& file, Access access,
   if (!opened) return fail(opened.error());
   if (struct stat status{}; reserve == kAsItIs && fstat(opened->get(), &status) == 0)
     reserve = static_cast<std::size_t>(status.st_size);
-  void* data =
-      mmap(nullptr, reserve, PROT_READ | (writable ? PROT_WRITE : 0), MAP_SHARED, opened->get(), 0);
+  // After `mlockall`, a mapping that can be read is filled at once, holes and all.
+  void* data = mmap(nullptr, reserve, PROT_NONE, MAP_SHARED, opened->get(), 0);
   if (data == MAP_FAILED) {
     const int cause = errno;
     auto error = refused("map", file.native());
@@ -42,7 +42,10 @@ Result<Mapping> Mapping::open(const std::filesystem::path& file, Access access,
     return error;
   }
   Mapping mapping(file, std::move(*opened), static_cast<std::byte*>(data), reserve);
-  if (madvise(data, reserve, MADV_DONTFORK) != 0) return refused("map", file.native());
+  munlock(data, reserve);
+  if (mprotect(data, reserve, PROT_READ | (writable ? PROT_WRITE : 0)) != 0 ||
+      madvise(data, reserve, MADV_DONTFORK) != 0)
+    return refused("map", file.native());
   // The files are sparse, and the bounds count small pages. It fails where there are no others.
   madvise(data, reserve, MADV_NOHUGEPAGE);
   return mapping;
@@ -93,8 +96,17 @@ Result<> Mapping::allocate(std::span<std::byte> part) const {
                               status.st_blksize > sysconf(_SC_PAGESIZE) && tmpfs_id(path_);
   if (has_huge_pages && populate(part, status.st_size)) return {};
   const Uncancelled uncancelled;
-  if (TEMP_FAILURE_RETRY(fallocate(file_.get(), 0, part.data() - data_, std::ssize(part))) != 0) {
-    return refused(fmt::format("allocate {} bytes for", part.size()), path_.native());
+  // On older kernels a signal undoes the call's work, so under a timer a long one would never end.
+  constexpr std::size_t kLeastPiece = 64 << 10;
+  for (std::size_t done = 0, piece = part.size(); done < part.size();) {
+    piece = std::min(piece, part.size() - done);
+    if (fallocate(file_.get(), 0, part.data() + done - data_, static_cast<off_t>(piece)) == 0) {
+      done += piece;
+    } else if (errno == EINTR) {
+      piece = std::max(piece / 2, kLeastPiece);
+    } else {
+      return refused(fmt::format("allocate {} bytes for", part.size()), path_.native());
+    }
   }
   return {};
 }
@@ -142,14 +154,20 @@ bool Mapping::is_marked_below(std::uint64_t number) const {
   return fcntl(file_.get(), F_OFD_GETLK, &probe) == 0 && probe.l_type != F_UNLCK;
 }
 
-void Mapping::unmap_pages() const { madvise(data_, reserve_, MADV_DONTNEED); }
+// A later `mlockall` locks the mapping, and locked pages cannot be dropped.
+void Mapping::drop_pages(std::byte* start, std::size_t bytes) const {
+  if (madvise(start, bytes, MADV_DONTNEED) != 0 && munlock(data_, reserve_) == 0)
+    madvise(start, bytes, MADV_DONTNEED);
+}
+
+void Mapping::unmap_pages() const { drop_pages(data_, reserve_); }
 
 void Mapping::unmap_pages(std::span<std::byte> part) const {
   const auto page = static_cast<std::size_t>(sysconf(_SC_PAGESIZE));
   const auto offset = static_cast<std::size_t>(part.data() - data_);
   const std::size_t start = (offset + page - 1) / page * page;
   const std::size_t end = (offset + part.size()) / page * page;
-  if (start < end) madvise(data_ + start, end - start, MADV_DONTNEED);
+  if (start < end) drop_pages(data_ + start, end - start);
 }
 
 Result<> Mapping::detach(Bytes part) {

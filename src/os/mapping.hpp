@@ -7,7 +7,7 @@ namespace hearsay::os {
 
 // The file is mapped once, with room to grow in place. Touch only the first `size()` bytes: those
 // are allocated unless released, so they never raise SIGBUS. A forked child does not inherit the
-// memory.
+// memory, and `mlockall` does not lock it.
 class Mapping {
  public:
   enum class Access : std::uint8_t { read, write, create };
@@ -56,6 +56,7 @@ class Mapping {
 
  private:
   Mapping(std::filesystem::path path, Descriptor file, std::byte* data, std::size_t reserve);
+  void drop_pages(std::byte* start, std::size_t bytes) const;
   [[nodiscard]] bool populate(std::span<std::byte> part, std::int64_t file_size) const;
 
   std::filesystem::path path_;

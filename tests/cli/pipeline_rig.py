@@ -54,9 +54,9 @@ class Rig:
         self.workers, self.homes, self.batches, self.sent = {}, {}, {}, []
         self.last_posts = {}
 
-    def start(self, aggregators=3, grace="3s"):
+    def start(self, aggregators=3, grace="3s", fleet=""):
         self.grace = grace
-        self.shell.boot("--machines 3 --workers 1")
+        self.shell.boot(f"--machines 3 --workers 1 {fleet}")
         self.run_dir = self.shell.fleet()["run_dir"]
         for number in range(aggregators):
             self.machine(f"n{number}")
@@ -111,8 +111,8 @@ class Rig:
         return all(counts) and sum(counts) == SHARDS
 
     def port_of(self, gateway):
-        port = re.search(r"HTTP on 127.0.0.1:(\d+)\n", self.workers[gateway].err.read_text())
-        return port and int(port[1])
+        ports = re.findall(r"HTTP on 127.0.0.1:(\d+)\n", self.workers[gateway].err.read_text())
+        return int(ports[-1]) if ports else None
 
     def shards_on(self, machine):
         members = self.shell.json("members shard -m m0", None)["members"]

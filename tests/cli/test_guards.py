@@ -5,6 +5,7 @@ import signal
 
 import pytest
 from conftest import eventually
+from test_restore import back_up, start_last
 from test_standby import assert_undisturbed, hand_over, stand_by
 
 
@@ -65,3 +66,32 @@ def test_a_standby_that_ends_takes_back_its_word(shell):
     standby = stand_by(shell)
     standby.send_signal(signal.SIGTERM)
     assert standby.finish() == 0 and standby.text() == "standing by\nnot standing by\n"
+
+
+def test_a_backup_from_a_lost_stay_replaces_nothing_that_was_saved_since(shell):
+    shell.run("init --machines 5 --workers 1")
+    start_last(shell, "m3", "m0", "m1", "m2", "m4")
+    shell.until("publish --as w0 first")
+    shell.until("status --safe-to-stop -m m0")
+    file = shell.folder / "fleet.toml"
+    unmoved = file.read_text()
+    for machine in ("m0", "m1"):
+        shell.agents[machine].terminate()
+        shell.agents[machine].finish()
+    shell.run("fleet move worker w0 --to m3 --force", None)
+    shell.until("publish --as w0 --replace backup")
+    back_up(shell, "-m m3")
+
+    for machine in ("m2", "m3", "m4"):
+        shell.agents[machine].kill()
+        shell.agents[machine].wait()
+        shutil.rmtree(shell.folder / "fleet.state" / machine)
+        shutil.rmtree(f"{shell.fleet()['run_dir']}/{machine}")
+    file.write_text(unmoved)
+    shell.start_agents("m0", "m1")
+    shell.until("fleet recover -m m0")
+    shell.start_agents("m2", "m3", "m4")
+    shell.until("publish --as w0 --replace newest")
+    shell.run("fleet move worker w0 --to m2")
+    eventually(lambda: "may be the newer one" in shell.run("restore saved.jsonl -m m2", 4))
+    assert shell.until("fetch w0") == "newest"

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import subprocess
 
 import pytest
 from conftest import Shell, eventually
@@ -51,22 +52,48 @@ def test_logs_are_restored_whole_and_only_once(shell, saved, other):
     assert read(other, "w1") == b"later\n"
 
 
-def test_a_log_that_is_damaged_or_missing_restores_nothing(saved, other):
+def test_a_log_that_is_damaged_restores_nothing(saved, other):
     other.boot("--machines 1 --workers 4")
     whole = (saved / "w0+log").read_bytes()
     for name, contents, words in [
         ("w0+log", whole[: 4 + whole[0]], "cut short"),
         ("w0+log", whole[:-1] + b"?", "damaged"),
         ("w0+log", b"\xff" * len(whole), "damaged"),
-        ("w0+log", None, "missing"),
         ("w3+log", b"", "not in"),
-        (".manifest.json", None, "no log can be checked"),
     ]:
         copy = shutil.copytree(saved, other.folder / "copy")
-        (copy / name).unlink() if contents is None else (copy / name).write_bytes(contents)
+        (copy / name).write_bytes(contents)
         assert words in other.run("restore copy --unchecked", 2)
         shutil.rmtree(copy)
     other.run("fetch w2", 1)
+
+
+@pytest.mark.parametrize("gone", [["w1+log", "w2"], ["w1+log", "w2", ".manifest.json"]])
+def test_the_rest_of_a_damaged_backup_is_taken_only_when_asked_for(saved, other, gone):
+    other.boot("--machines 1 --workers 4")
+    for name in gone:
+        (saved / name).unlink()
+    assert "give --unchecked. Nothing was restored" in other.run(f"restore {saved}", 2)
+    whole = (saved / "w0+log").read_bytes()
+    (saved / "w0+log").write_bytes(whole[:-1])
+    assert "cut short" in other.run(f"restore {saved} --unchecked", 2)
+    other.run("log read w0", 1)
+    (saved / "w0+log").write_bytes(whole)
+    assert restore(other, f"{saved} --unchecked") == {"w0": "restored"}
+    assert read(other, "w0") == LINES
+
+
+def test_a_worker_that_retires_before_its_log_is_read_has_no_state(shell):
+    shell.boot("--machines 1 --workers 2")
+    shell.run("publish --as w1", stdin=bytes(60_000))
+    shell.run("log append --as w0 gone")
+    # The other worker's line comes first, and fills the pipe.
+    backup = shell.start("snapshot --out saved --json", stdout=subprocess.PIPE)
+    backup.stdout.read(1)
+    shell.run("fleet retire worker w0")
+    shell.until("log read w0", 2)
+    backup.stdout.read()
+    assert backup.finish() == 0 and "w0" in manifest_of(shell.folder / "saved")["stateless"]
 
 
 def test_a_log_past_the_quota_is_not_restored_in_part(saved, other):

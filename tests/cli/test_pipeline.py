@@ -114,6 +114,10 @@ def test_a_batch_counts_once_and_only_in_its_turn(rig):
     for path, body, words in [
         ("source=s&batch=2", b"api.a:1|c\napi.b:many|c", "api.b:many"),
         ("source=s&batch=2", b"api.c:NaN|g", "NaN"),
+        ("source=s&batch=2", b"api.a:1|capi.a:2|c", "a type of"),
+        ("source=s&batch=2", b"api.a:1|c|#tagapi.a:2|c", "a type of"),
+        ("source=s&batch=2", b"api.a:1|c ", "a type of"),
+        ("source=s&batch=2", b"api.a:1|", "a type of"),
         ("source=s&batch=2", b"api.d:1|c|@0", "@0"),
         ("source=s&batch=2", b"api." + b"x" * 200_000 + b":1|c", "1024 bytes"),
         ("source=s&batch=2", b":s:1|c", "key"),

@@ -190,3 +190,24 @@ def test_every_machine_loses_power_while_shards_move(rig):
         eventually(lambda: rig.shards_on("n1") > 0)
         rig.lose_power()
     rig.assert_exact()
+
+
+def test_it_comes_back_by_itself_after_the_fleet_has_removed_its_workers(rig, shell):
+    settle(rig, 1, fleet="--remove-after 5s")
+    rig.stop(GATEWAYS[0])
+    rig.worker(GATEWAYS[0], "n0")
+    rig.workers[GATEWAYS[0]].wait_for("running")
+    shell.agents["n0"].kill()
+    for name in ("aggregator-0", GATEWAYS[0]):
+        eventually(lambda: name not in shell.run("members -m m0", None))
+    rig.machine("n0")
+    rig.write()
+    eventually(lambda: rig.ask(GATEWAYS[0], "/query")[0] == 200)
+    rig.assert_exact()
+
+
+def test_a_query_that_cannot_be_read_is_refused(rig):
+    settle(rig, 1)
+    for query in ("prefix=api.a;env=prod", "prefix=disk.90%", "prefix=a&b", "prefix=a&prefix=b"):
+        assert rig.insist("/query?" + query)[0] == 400
+    assert rig.insist("/write?source=a;b&source=c&batch=1", b"")[0] == 400

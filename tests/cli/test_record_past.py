@@ -145,7 +145,7 @@ def test_a_save_that_a_recovery_overtakes_fails_with_its_cure(shell):
     found_five(shell, "--workers 1")
     shell.run("publish --as w0 first")
     switch_off(shell, "m2", "m3", "m4")
-    waiting = shell.start("publish --as w0 second --timeout 10min")
+    waiting = shell.start("publish --as w0 --replace second --timeout 10min")
     eventually(lambda: metric(shell, "m0", "states_published") == 2)
     shell.until("fleet recover -m m0")
     waiting.wait_for("publish it again")

@@ -394,9 +394,11 @@ def test_a_fleet_file_that_lacks_a_move_keeps_no_older_version_in_silence(shell)
     assert_no_flag_restores(shell)
     assert b"may be newer" in shell.last.stdout
     assert fetch(shell, "w0") == b"monday"
-    restore(shell, "saved.jsonl", 4)
+    restore(shell, "saved.jsonl --unchecked", 4)
     raise_moves_as_advised(shell)
-    assert restore(shell, "saved.jsonl") == {"w0": "restored"}
+    # Any move would have done as much, and "monday" may have been saved since the backup.
+    assert restore(shell, "saved.jsonl", 4) == {"w0": "failed"}
+    assert restore(shell, "saved.jsonl --unchecked") == {"w0": "restored"}
     assert fetch(shell, "w0") == b"friday"
 
 

@@ -8,7 +8,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from conftest import PATIENCE, slow_to_start
+from conftest import PATIENCE, slow_to_start, take
 
 import hearsay
 
@@ -68,3 +68,15 @@ def test_the_counter_has_each_delivered_word_through_a_crash(w0, start):
     counts = json.loads(w0.fetch(1, PATIENCE).bytes)
     assert set(counts.values()) == {1}
     assert {int(word) for word in counts} >= set(range(2000)) - failed
+
+
+def test_an_outcome_covers_only_the_ids_of_its_own_track(w0, w1):
+    ordinary = [w0.send(1, b"") for _ in range(3)]
+    for _ in ordinary:
+        take(w1)
+    w0.flush(PATIENCE)
+    urgent = w0.send(1, b"", urgent=True)
+    (outcome,) = w0.outcomes()
+    assert [id for id in [urgent, *ordinary] if outcome.first <= id <= outcome.last] == ordinary
+    assert [id for id in [urgent, *ordinary] if outcome.last >= id >= outcome.first] == ordinary
+    assert sorted([urgent, *ordinary]) == [*ordinary, urgent] and max(ordinary[2], urgent) == urgent

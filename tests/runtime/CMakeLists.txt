@@ -14,7 +14,7 @@ add_executable(runtime_test changes_test.cpp deadlines_test.cpp descriptor_test.
   every_wait_test.cpp groups_test.cpp log_test.cpp long_waits_test.cpp
   interruptions_test.cpp joining_test.cpp requests_test.cpp settling_test.cpp threads_test.cpp
   spinning_test.cpp fates_test.cpp
-  waiting_for_room_test.cpp)
+  waiting_for_room_test.cpp waiters_test.cpp)
 target_link_libraries(runtime_test PRIVATE
   hearsay hearsay_c hearsay_test_support PkgConfig::cpp-httplib GTest::gmock GTest::gtest_main)
 gtest_discover_tests(runtime_test TEST_PREFIX runtime.)

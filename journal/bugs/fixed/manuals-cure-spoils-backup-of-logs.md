@@ -1,0 +1,21 @@
+# The manual's cure for a damaged backup leaves its logs unrestorable
+
+- Rank: 3
+- State: fixed
+- Found by: an independent tester (a model)
+- Test: `test_the_rest_of_a_damaged_backup_is_taken_only_when_asked_for`
+- Cost: none
+
+## How it showed
+
+Promise (operations.md, "Backups"): "A wrong checksum is still refused: delete that line, or that file and the manifest", and `--unchecked` then takes what is there.
+
+Steps: a backup folder has one log and one published state. Every disk is lost, and the state's file is damaged, so `restore` refuses the folder. The operator does as the manual says. From then on neither `restore --unchecked` nor `log restore` takes the log, whose file is sound, and the only copy of the manifest is gone.
+
+## Cause
+
+`restore` took no folder that lacked a file, so the manual said to delete the manifest too. But it took no log without the manifest.
+
+## Fix
+
+`--unchecked` takes a folder that lacks files, and checks the others. So the manual now says to move only the damaged file out. For those who have followed the old words, it also takes a log with no manifest, if its last record is whole.
