@@ -78,7 +78,7 @@ TEST_F(Waiting, AFlushThatAnotherThreadHasEndedDoesNotTimeOut) {
 #ifdef __SANITIZE_THREAD__
   GTEST_SKIP() << "the sanitizer puts a handler off until the sleep is over";
 #endif
-  constexpr unsigned kMessagesSent = 100;
+  constexpr unsigned kMessagesSent = 6000;
   static std::atomic<bool> is_held;
   const auto rejecter = must(fleet.try_open(2, 30s, Confirm::individual));
   const MessageId unread = send(*worker, 1, "");
