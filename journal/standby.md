@@ -99,7 +99,7 @@ On 499 real machines of 8 workers under the whole churn, before the two timers w
 | `hearsay up` | SIGUSR2 | Real processes | |
 
 The unit keeps `Type=exec`: only the reload needs to notify.
-A surging DaemonSet counts a standby as ready, so a release that fails only after it has taken over does not halt the rollout, as it did before. The probe asks `--safe-to-stop`, which should slow that, and is no cure.
+A surging DaemonSet counts a standby as ready, so a release that fails only after it has taken over does not halt the rollout, as it did before. The probe asks `--safe-to-stop`, which should slow that, and is no cure. [It has since been made stricter](bugs/standby-rollout-does-not-halt.md).
 The agents' request stays at half a core, since two whole ones never fit on a node of two.
 
 The simulator has no standby as such. It stages the old agent's end at any point of its withdrawal, the gap, and the successor's death. The preparation and the lock are run only by real programs, in chaos and in tests/cli/test_standby.py.

@@ -5,9 +5,9 @@ import "./gestures.js";
 import { drawHealth } from "./health.js";
 import { drawLists } from "./lists.js";
 import { refreshMatrix } from "./matrix.js";
-import { isTrusted, model, refreshModel, unheardShare } from "./model.js";
+import { FATES, fateOf, isTrusted, model, refreshModel, unheardShare } from "./model.js";
 import { drawSearch } from "./search.js";
-import { drawWaits } from "./waits.js";
+import { drawWaits, shareOf } from "./waits.js";
 import { drawWorker, refreshWorker, revealWorker } from "./worker.js";
 
 // With the second of silence before it, a frozen worker shows within two.
@@ -18,14 +18,20 @@ const MOST_NAMED = 3;
 let answeredAt = Date.now();
 
 function lostMachines() {
-  const list = (words, isStopped) => {
-    const names = [...model.unheardMachines.values()].filter(({ id }) => model.stopping.has(id) === isStopped).map(({ name }) => name);
+  return Object.entries(FATES).map(([fate, words]) => {
+    const names = [...model.unheardMachines.values()].filter((machine) => fateOf(machine) === fate).map(({ name }) => name);
     // The count of machines that are heard is a moment newer than their list.
     if (names.length === 0) return "";
     const rest = names.length - MOST_NAMED;
     return ` ${words}: ${names.slice(0, MOST_NAMED).join(", ")}${rest > 0 ? ` and ${count(rest)} more, listed under Silent` : ""}.`;
-  };
-  return list("Down or cut off, and perhaps still running", false) + list("Their agents were stopped cleanly", true);
+  }).join("");
+}
+
+function whyUnreliable() {
+  const lost = [...model.unheardMachines.values()];
+  return lost.length > 0 && lost.every((machine) => fateOf(machine) === "stopped")
+    ? `${lostMachines()} Saves may wait until they run again.`
+    : " It is cut off, or has just started or stalled, so the fault is more likely here than with the workers flagged below.";
 }
 
 function warningFor(view) {
@@ -38,9 +44,9 @@ function warningFor(view) {
   const heading = size > 0 ? `${unheardShare()} ${size === 1 ? "is" : "are"} unheard` : "Partial view";
   const waits = view.agent === "waiting" ? ` Its agent ${trouble}.` : "";
   return {
-    stale: ["Stale view", `The agent on ${here} ${trouble}. Nothing below is current.`],
-    unreliable: ["Unreliable view", `${heard} It is cut off, or has just started or stalled, so the fault ` +
-      "is more likely here than with the workers flagged below."],
+    stale: ["Stale view", `The agent on ${here} ${trouble}. Nothing below is current. ` +
+      "If that machine has left the fleet, run the dashboard on another."],
+    unreliable: ["Unreliable view", heard + whyUnreliable()],
     in_view: [heading, `${heard}${waits} All below is right for the machines that it hears.${lostMachines()}`],
     partial: [heading, heard + lostMachines()],
   }[view.quality];
@@ -68,6 +74,9 @@ function drawTotals() {
   show("total-loops", count(model.crashLoops.size), model.crashLoops.size > 0);
   show("total-backlogs", count(model.backlogs.size), model.backlogs.size > 0);
   show("total-held", count(model.heldUp.size), model.heldUp.size > 0);
+  const slowPercent = Math.min(100, model.causes.reduce((sum, { percent }) => sum + percent, 0));
+  show("total-slow", shareOf(slowPercent), true);
+  byId("total-slow").parentElement.hidden = model.causes.length === 0;
   show("total-unheard", count(unheard.size), unheard.size > 0, isTrusted() && model.unheardIsReliable);
   byId("viewpoint").textContent = `as seen from ${view.machine_name}`;
 }

@@ -33,7 +33,10 @@ export function render(parent, ...wanted) {
   (twins()[rank] ?? twins().at(-1) ?? parent).focus({ preventScroll: true });
 }
 
-export const note = (text) => element("p", { className: "note" }, text);
+export const note = (text) => element("p", { className: "note" }, ...withCode(text));
+
+// The library's sentences have commands in backticks.
+const withCode = (text) => text.split("`").map((part, index) => (index % 2 ? element("code", {}, part) : part));
 
 export function table(headings, rows) {
   const line = (tag, cells) => element("tr", {}, ...cells.map((cell) => element(tag, {}, cell)));
@@ -49,7 +52,8 @@ export const workerLink = (worker) => element("a", { href: workerHash(worker) },
 
 // So is the selected machine.
 export const selectedMachineName = () => new URLSearchParams(location.hash.slice(1)).get("machine");
-export const machineLink = (name) => element("a", { href: `#${new URLSearchParams({ machine: name })}` }, name);
+export const machineHash = (name) => `#${new URLSearchParams({ machine: name })}`;
+export const machineLink = (name) => element("a", { href: machineHash(name) }, name);
 
 // The API gives incarnations as strings of any length, since they do not fit a number.
 export const isEarlier = (stamp, { incarnation }) => BigInt(stamp.incarnation) < BigInt(incarnation ?? 0);
@@ -75,7 +79,7 @@ export const STATES = {
   excused: { label: "optional, not running", meaning: "It has closed or not started, and need not run." },
   not_restarted: { label: "not restarted", meaning: "It ran before its machine booted, and has not opened since." },
   never_started: { label: "never started", meaning: "It has not opened since its machine booted." },
-  joining: { label: "joining", meaning: "It has just been added, and has yet to open." },
+  joining: { label: "joining", meaning: "It has just been added or moved, and has yet to open." },
   unknown: { label: "not known", meaning: "This machine's view cannot be trusted now." },
 };
 

@@ -1,5 +1,5 @@
 // The machines as tiles. They are built once for each fleet file; a refresh only changes classes and order.
-import { STATES, badge, byId, count, element, rankOf, selectedName, workerHash } from "./common.js";
+import { STATES, badge, byId, count, element, machineHash, rankOf, selectedName, workerHash } from "./common.js";
 import { shorten } from "./labels.js";
 import { causesOn, describeWorker, model, selectedMachine, selectedWorker, stateOf } from "./model.js";
 
@@ -27,9 +27,15 @@ function buildTile(machine, label) {
   const mark = machine.hasLeft ? " (left)" : "";
   const tile = element("div", { className: "machine", title: machine.name + mark },
     element("span", {}, label + mark), group);
+  tile.onclick = ({ target }) => {
+    if (!target.matches("a")) location.hash = machineHash(machine.name);
+  };
   tiles.set(machine.id, tile);
   return tile;
 }
+
+const levelOf = ({ level, newest_level: newest }) =>
+  (level === 0 ? [] : [level < newest ? `level ${level} until it is finalized` : `level ${level}`]);
 
 export function drawFleet() {
   if (builtFor !== model.version) {
@@ -55,7 +61,7 @@ export function drawFleet() {
   }
   const { versions = [], started_lately: started = [] } = model.waits;
   byId("versions").textContent = [...versions.map(({ version, machines }) => `${count(machines.length)} on ${version}`),
-    ...(started.length > 0 ? [`${count(started.length)} started in the last 10 min`] : [])].join(", ");
+    ...(started.length > 0 ? [`${count(started.length)} started in the last 10 min`] : []), ...levelOf(model.view)].join(", ");
   const selected = selectedName();
   for (const [worker, square] of squares) {
     const title = describeWorker(worker);

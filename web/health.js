@@ -48,8 +48,8 @@ export function feedersOf({ feeders, senders }) {
 
 export const INCIDENT_HEADINGS = ["Who", "What", "When"];
 
-export function incidentRow({ kind, id, name, machine_name: machine, gap, times, first_time_ms, time_ms }) {
-  const [words, colour] = (gap ? GAP_ENDS : INCIDENTS)[kind];
+export function incidentRow({ kind, id, name, machine_name: machine, gap, stopped, times, first_time_ms, time_ms }) {
+  const [words, colour] = gap ? GAP_ENDS[kind] : stopped ? ["stopped cleanly", "stopped"] : INCIDENTS[kind];
   const [first, last] = [clockTime(first_time_ms), clockTime(time_ms)];
   return [machine !== undefined ? `machine ${machine}` : linkTo(id, name),
     element("span", { className: `badge ${colour}` }, times > 1 ? `${words} ${count(times)} times` : words),
@@ -70,8 +70,13 @@ export function slowRow({ id, holdup, machine_name: machine, percent, wait_ms })
 
 export const SAVING_HEADINGS = ["Saves of", "Waiting for", "Because"];
 
-export const savingRow = ({ id, awaited, reason }) =>
-  [linkTo(id), ...[awaited.join(", "), reason].map((text) => element("span", { className: "prose" }, text))];
+const spelt = (obstacle) => obstacle.replaceAll("_", " ");
+
+export const savingRow = ({ id, awaited, obstacle }) =>
+  [linkTo(id), element("span", { className: "prose" }, awaited.join(", ")), spelt(obstacle)];
+
+// Once for each obstacle.
+export const savingAdvice = (saving) => [...new Set(saving.map(({ obstacle, reason }) => `For "${spelt(obstacle)}": ${reason}.`))];
 
 export const STUCK_HEADINGS = ["Stuck channel", "Because", "Waiting", "For"];
 
@@ -94,7 +99,7 @@ export function drawHealth() {
   drawList("slow", SLOW_HEADINGS, model.slow, slowRow);
 
   byId("saving").hidden = model.saving.length === 0;
-  drawList("saving", SAVING_HEADINGS, model.saving, savingRow);
+  drawList("saving", SAVING_HEADINGS, model.saving, savingRow, savingAdvice(model.saving).join(" "));
 
   byId("loops").hidden = model.crashLoops.size === 0;
   drawList("loops", ["In a crash loop", "Crashes", "Last"], [...model.crashLoops.values()], (loop) =>

@@ -22,8 +22,9 @@ export const model = {
   excused: new Set(),
   silentIsReliable: true,
   unheardIsReliable: true,
-  joining: new Set(), // They have never started, and are too new for that to be trouble.
+  joining: new Set(), // They have yet to open, and are too new for that to be trouble.
   unheardMachines: new Map(),
+  excusedMachines: new Set(), // Unheard too, but nothing of theirs need run.
   stopping: new Set(), // Machines that had been told to stop when they were last heard.
   waits: { error: "connecting", history: [] },
   causes: [], // Of slow messages.
@@ -40,11 +41,12 @@ export const model = {
 
 let polledAt = -Infinity;
 
-// A newcomer came after the poll before, which may be long ago in a tab that was asleep.
+// A newcomer came after the poll before, which may be long ago in a tab that was asleep. A worker
+// that has moved is one too.
 function dateArrivals(entries, known) {
   for (const entry of entries) {
     const last = known.get(entry.id);
-    entry.cameAfter = last?.name === entry.name ? last.cameAfter : polledAt;
+    entry.cameAfter = last?.name === entry.name && last.machine === entry.machine ? last.cameAfter : polledAt;
   }
 }
 
@@ -87,7 +89,8 @@ export async function refreshModel(thresholds) {
   const isKnown = ({ id }) => hasListened && model.byId.has(id);
   model.view = fleet.view;
   model.excused = new Set(fleet.excused.filter((id) => isKnown({ id })));
-  const isJoining = (entry) => causeOf(entry) === "never_started" && isNewer(model.byId.get(entry.id), MACHINE_GRACE_MS);
+  const isJoining = (entry) => ["never_started", "closed"].includes(causeOf(entry)) &&
+    isNewer(model.byId.get(entry.id), MACHINE_GRACE_MS);
   const isFlagged = (entry) => isKnown(entry) && !isJoining(entry);
   model.joining = new Set(fleet.flagged.filter(isJoining).map(({ id }) => id));
   model.silent = indexed(fleet.flagged.filter(isFlagged));
@@ -99,9 +102,11 @@ export async function refreshModel(thresholds) {
   model.unheard = new Set(fleet.flagged_unheard.filter((id) => isOnlyUnheard({ id })));
   model.listed = { silent: fleet.silent.filter(isFlagged), unheard: fleet.unheard.filter(isOnlyUnheard) };
   model.unheardMachines = indexed(hasListened ? excuseJoiners(fleet) : []);
+  model.excusedMachines = new Set(fleet.excused_machines);
   model.stopping = new Set(fleet.stopping);
   model.waits = waits;
-  model.causes = waits.causes ?? [];
+  // A worker that has retired holds up nothing, and another may have its name.
+  model.causes = (waits.causes ?? []).filter(({ kind, worker_id: id }) => kind !== "worker" || model.byId.has(id));
   model.backlogs = indexed(fleet.backlogs.filter(isKnown));
   model.crashLoops = indexed(fleet.crash_loops.filter(isKnown));
   model.slow = fleet.slow.filter(isKnown).sort((a, b) => b.wait_ms - a.wait_ms);
@@ -110,8 +115,9 @@ export async function refreshModel(thresholds) {
   model.stuckChannels = fleet.stuck_channels;
   model.heldUp = new Set([
     ...[...model.slow, ...model.saving].map(({ id }) => id),
-    ...model.causes.map(({ worker }) => model.byName.get(worker)?.id),
-    ...model.stuck.flatMap(({ sender, receiver }) => [sender, receiver]),
+    ...model.causes.map(({ worker_id: id }) => id),
+    // Only this machine's channels are known, and a silent receiver is flagged itself.
+    ...model.stuck.filter(({ receiver }) => !model.silent.has(receiver)).flatMap(({ sender, receiver }) => [sender, receiver]),
   ].filter((id) => isKnown({ id }) && !model.silent.has(id)));
   model.history = fleet.history;
   model.historyIsCut = fleet.history_is_cut;
@@ -120,6 +126,14 @@ export async function refreshModel(thresholds) {
 export const CANNOT_TELL = "This cannot be told now: this machine's own view is not reliable.";
 
 export const isTrusted = () => ["whole", "partial", "in_view"].includes(model.view.quality);
+
+// What is known of a machine that is unheard.
+export const FATES = {
+  lost: "Down or cut off, and perhaps still running",
+  unmet: "Not heard since this agent started",
+  stopped: "Stopped cleanly",
+};
+export const fateOf = ({ id, unheard_for_ms: age }) => (model.stopping.has(id) ? "stopped" : age === null ? "unmet" : "lost");
 
 export const unheardShare = () =>
   `${count(model.unheardMachines.size)} of ${count(model.view.machines - model.view.machines_excused)} machines`;
@@ -148,6 +162,7 @@ export const unreadOf = ({ id, unread }) => model.backlogs.get(id)?.unread ?? un
 // A worker that has been retired has no panel to link to.
 export const linkTo = (id, name = `worker ${id}`) => (model.byId.has(id) ? workerLink(model.byId.get(id)) : formerName(name));
 
+export const causesIn = (worker) => model.causes.filter(({ worker_id: id }) => id === worker.id);
 export const causesOn = ({ name }) => model.causes.filter(({ machines }) => machines?.includes(name));
 
 export const selectedWorker = () => model.byName.get(selectedName());

@@ -1,7 +1,7 @@
 // How long messages wait: over the last minutes, by stage, and what holds them up.
-import { byId, count, element, machineLink, note, plural, render, table, workerLink } from "./common.js";
+import { byId, count, element, machineLink, note, plural, render, table } from "./common.js";
 import { drawList } from "./lists.js";
-import { model } from "./model.js";
+import { linkTo, model } from "./model.js";
 
 const STAGES = {
   buffer: "in the send buffer",
@@ -22,6 +22,8 @@ const SPANS_MS = [60_000, 120_000, 300_000, 600_000];
 const LONGEST_STEP_MS = 8000;
 
 export const waitOf = (ms) => (ms >= 1000 ? `${(ms / 1000).toFixed(1)} s` : `${Number(ms.toPrecision(ms >= 100 ? 3 : 2))} ms`);
+
+export const shareOf = (percent) => `${Number(percent.toPrecision(2))}%`;
 
 function shape(tag, attributes, ...children) {
   const node = document.createElementNS("http://www.w3.org/2000/svg", tag);
@@ -58,8 +60,8 @@ function stageRows({ typical_ms: typical, slowest_ms: slowest }) {
     .map((stage) => [STAGES[stage] ?? stage, cell(typical, stage), cell(slowest, stage)]);
 }
 
-function placeOf({ kind, worker, machines }) {
-  if (kind === "worker") return model.byName.has(worker) ? workerLink(model.byName.get(worker)) : worker;
+function placeOf({ kind, worker_id: id, machines }) {
+  if (kind === "worker") return linkTo(id);
   const [first, second] = machines.map(machineLink);
   const words = { machine: ["machine ", first], link: ["the link between ", first, " and ", second] };
   return element("span", {}, ...(words[kind] ?? ["the way from ", first, " to ", second]));
@@ -69,7 +71,7 @@ export const CAUSE_HEADINGS = ["Held up by", "Share", "For about"];
 
 export const causeRow = (cause) => [
   element("span", {}, placeOf(cause), element("small", { className: "whose" }, STAGES[cause.stage] ?? cause.stage)),
-  `${Number(cause.percent.toPrecision(2))}%`, waitOf(cause.delay_ms)];
+  shareOf(cause.percent), waitOf(cause.delay_ms)];
 
 export function drawWaits() {
   const { waits } = model;

@@ -4,11 +4,12 @@ import {
   selectedMachineName, selectedName, sinceMoved, table,
 } from "./common.js";
 import {
-  SAVING_HEADINGS, SLOW_HEADINGS, STUCK_HEADINGS, feedersOf, gapNote, incidentRow, oldestOf, savingRow, slowRow,
-  streakOf, stuckRow, trend,
+  SAVING_HEADINGS, SLOW_HEADINGS, STUCK_HEADINGS, feedersOf, gapNote, incidentRow, oldestOf, savingAdvice, savingRow,
+  slowRow, streakOf, stuckRow, trend,
 } from "./health.js";
 import { machinePanel } from "./machine.js";
-import { causeOf, formerName, isTrusted, linkTo, model, selectedWorker, stateOf, unreadOf } from "./model.js";
+import { causeOf, causesIn, formerName, isTrusted, linkTo, model, selectedWorker, stateOf, unreadOf } from "./model.js";
+import { CAUSE_HEADINGS, causeRow } from "./waits.js";
 
 const ago = (ms) => (ms === null ? "not known" : `${duration(ms)} ago`);
 const heading = (title, explanation) => element("h3", {}, title, element("small", {}, explanation));
@@ -63,7 +64,9 @@ const holdups = ({ stuck, slow, saving, feeds }, worker) => [
   ...(worker.machine === model.view.machine ? []
     : [note(`Only ${worker.machine_name} knows whether the channels that it sends on are stuck.`)]),
   ...section("Slow messages", "to or from it or its machine", SLOW_HEADINGS, slow.map(slowRow)),
+  ...section("Holds up messages", "of the whole fleet's", CAUSE_HEADINGS, causesIn(worker).map(causeRow)),
   ...section("Saves held up", "by other machines", SAVING_HEADINGS, saving.map(savingRow)),
+  ...savingAdvice(saving).map(note),
   ...section("Feeds backlogs", "as one of their senders", ["Worker", "Its part", "Oldest"],
     feeds.map(({ id, messages, oldest_unread_ms }) => [linkTo(id), count(messages), duration(oldest_unread_ms)])),
 ];

@@ -1,13 +1,21 @@
-# A release that fails only after taking over rolls on through the chart's DaemonSet
+# A release that fails only after taking over only slows the chart's rollout
 
 - Rank: 3
 - State: open
 - Found by: an independent reader (a model), who gathered it from the journal and did not run it
-- Test: none
-- Cost: none
+- Test: `test_no_message_is_lost` shows the halt, but not its end
+- Cost: A rollout waits while 5% of the machines are unheard, for whatever reason
 
 ## How it shows
 
-A release that fails only after taking over rolls on through the DaemonSet.
+A surging DaemonSet takes no heed of a pod once the old one is gone. So a release that fails only after taking over rolled on through the fleet.
 
-Sources: [standby](../standby.md).
+## What has been done
+
+A standby is now ready only while under 5% of the machines are unheard, and must be so for 15 s. Agents that end or hang therefore halt the rollout after a step or two.
+
+Kubernetes also deletes at once, outside `maxSurge`, each old pod that is not ready. `/ready` fails while an agent waits for witnesses or stalls, so an upgrade in a troubled fleet would have stopped every agent, ready successor or not. A pod that has been ready as the node's agent now stays so. That rule was read in the controller's source, and not run.
+
+## What is left
+
+Failed machines are removed after `remove_after`, and the rollout then takes another step. Agents that stay heard, or that restart within a second each time, halt nothing.

@@ -9,7 +9,8 @@ namespace hearsay::cli {
 namespace {
 
 std::string describe_copies(const Names& names, const State& state) {
-  if (state.kept_on.empty()) return "not yet saved on any machine in reach";
+  if (state.kept_on.empty())
+    return "not yet saved on any machine in reach, though an earlier one may be";
   return fmt::format("on {}", fmt::join(names.machines(state.kept_on), ", "));
 }
 

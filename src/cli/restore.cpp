@@ -68,7 +68,11 @@ std::optional<Restoration> reason_to_leave(const Fleet& fleet, const SavedState&
   if (order == Order::not_later && current.copies >= needed)
     return Restoration{"kept", current.stamp, "it has a version that may be newer"};
   if (current.out_of_reach || order_to(current.newer) != Order::later) {
-    const std::string cure = saved.log ? "; `hearsay log restore` replaces a damaged log" : "";
+    const bool is_of_the_fleet = current.obstacle == StateObstacle::no_record ||
+                                 current.obstacle == StateObstacle::too_few_witnesses;
+    const std::string cure = is_of_the_fleet ? ", since " + std::string(explain(current.obstacle))
+                             : saved.log     ? "; `hearsay log restore` replaces a damaged log"
+                                             : "";
     return Restoration{
         "failed", {}, "a newer version may be out of reach" + cure, Exit::no_view, true};
   }

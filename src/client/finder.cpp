@@ -55,7 +55,13 @@ Result<Finder> Finder::at(const std::filesystem::path& fleet) {
     finder.run_dir_ = resolve_path(std::filesystem::absolute(fleet, ignored), "");
     return finder;
   }
-  return read_signpost(fleet).map([&](const Signpost& signpost) { return by(signpost, fleet); });
+  Result<Signpost> signpost = read_signpost(fleet);
+  if (signpost) return by(*signpost, fleet);
+  if (!exists(fleet, ignored)) {
+    signpost.error().detail +=
+        "; a machine that joins has no file, and no run folder until its agent has got in";
+  }
+  return fail(signpost.error());
 }
 
 Finder Finder::by(const Signpost& signpost, const std::filesystem::path& file) {

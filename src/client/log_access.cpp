@@ -12,7 +12,9 @@ Error error_of(LogTrouble trouble) {
               "this machine has no room for another open log: raise agent_memory or worker_memory, "
               "or make room in the run folder"};
     case LogTrouble::disk_full:
-      return {Errc::no_room, "this machine's disk is full"};
+      return {Errc::no_room,
+              "this machine's disk is full, or has under the 256 MiB that logs leave free: make "
+              "room, or lower spill_quota"};
     case LogTrouble::disk_fails:
       return {Errc::no_room, "this machine's disk fails: its agent's log says how"};
     case LogTrouble::pages_lost:

@@ -4,6 +4,16 @@ namespace hearsay::http {
 
 using namespace std::chrono_literals;
 
+bool Agents::is_a_stop(const Incident& incident) const {
+  if (incident.kind != Incident::Kind::machine_lost || incident.age == kUnknownAge) return false;
+  const Clock::time_point now = Clock::now();
+  return std::ranges::count_if(stops, [&](const auto& stop) {
+           const Duration age = now - stop.second;
+           return stop.first == incident.subject && age > incident.age - 2s &&
+                  age - 2s < incident.first_age;
+         }) >= incident.times;
+}
+
 // A machine that stops is heard for most of a second after it has said so.
 AgentWatch::AgentWatch(Queries& queries, Surveyor surveyor)
     : stops_(repeat(200ms, [this, &queries] { note(queries.status()); })) {
@@ -27,7 +37,16 @@ void AgentWatch::note(const Status& status) {
   for (const MachineStatus& one : status.machines) {
     if (one.heard ? one.stopping : agents_.stopping.contains(one.machine))
       stopping.insert(one.machine);
+    if (!one.stopping) continue;
+    const auto last = std::ranges::find(agents_.stops.rbegin(), agents_.stops.rend(), one.machine,
+                                        [](const auto& stop) { return stop.first; });
+    if (agents_.stopping.contains(one.machine) && last != agents_.stops.rend()) {
+      last->second = Clock::now();
+    } else {
+      agents_.stops.emplace_back(one.machine, Clock::now());
+    }
   }
+  while (agents_.stops.size() > Health::kMostIncidents) agents_.stops.pop_front();
   agents_.stopping = std::move(stopping);
 }
 

@@ -23,6 +23,11 @@ struct Agents {
   std::deque<Waits> history;  // The oldest first.
   // Those that had been told to stop when they were last heard.
   std::set<MachineId> stopping;
+  // When each such machine was last heard, for the latest stops.
+  std::deque<std::pair<MachineId, Clock::time_point>> stops;
+
+  // Whether it says that a machine was lost, which had only been stopped.
+  [[nodiscard]] bool is_a_stop(const Incident& incident) const;
 };
 
 class AgentWatch {

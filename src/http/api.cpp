@@ -66,6 +66,8 @@ Json view_json(const Status& status, std::size_t excused, const FleetNames& name
           {"machine_name", names.machine(status.machine)},
           {"agent", name(status.state)},
           {"waiting_for", array_of(status.waiting_for, names.machine)},
+          {"level", status.metric("fleet_level")},
+          {"newest_level", status.metric("newest_level")},
           {"agent_age_ms", in_ms(status.coverage.agent_age)},
           {"machines", status.coverage.machines},
           {"machines_heard", status.coverage.machines_heard},
@@ -152,6 +154,7 @@ Json fleet_answer(const Request& request, Queries& queries, const Status& status
           {"unheard_reliable_in_view",
            unheard_state.coverage.reliable_in_view && flagged_state.coverage.reliable_in_view},
           {"unheard_machines", std::move(machines)},
+          {"excused_machines", excused_machines(queries, status)},
           {"stopping", agents.stopping},
           {"backlogs",
            array_of(health.backlogs, [&](auto& each) { return backlog_json(each, names); })},
@@ -160,13 +163,13 @@ Json fleet_answer(const Request& request, Queries& queries, const Status& status
           {"slow", slow_json(health.slow, names)},
           {"saving", saving_json(health.saving, names)},
           {"crash_loops", array_of(health.crash_loops, crash_loop_json)},
-          {"history", history_json(health.history, incidents, status.machine, names)},
+          {"history", history_json(health.history, incidents, status.machine, agents, names)},
           {"history_is_cut",
            health.history.size() > incidents || health.history.size() == Health::kMostIncidents}};
 }
 
 Json worker_answer(const Request& request, Queries& queries, const Status& status,
-                   const Published& published, const FleetNames& names) {
+                   const Published& published, const Agents& agents, const FleetNames& names) {
   const std::string* name = parameter(request, "name");
   if (name == nullptr) throw Refusal{400, "name is required"};
   const Result<WorkerId> id = queries.find(*name);
@@ -178,20 +181,21 @@ Json worker_answer(const Request& request, Queries& queries, const Status& statu
             {"messages", feeding.messages},
             {"oldest_unread_ms", in_ms(feeding.backlog.oldest_unread)}};
   };
-  return {{"name", *name},
-          {"presence", presence_json(found.presence, names)},
-          {"newest", stamp_json(queries.knows(*id))},
-          {"published", published_json(published, *id, names.machine)},
-          {"freshest", freshest_json(found.current, names)},
-          {"previous", freshest_json(found.previous, names)},
-          {"busy_for_ms", health.busy.empty() ? Json() : Json(in_ms(health.busy[0].remaining))},
-          {"queue", found.queue ? queue_json(*found.queue) : Json()},
-          {"stuck", stuck_json(found.stuck, names)},
-          {"slow", slow_json(health.slow, names)},
-          {"saving", saving_json(health.saving, names)},
-          {"feeds", array_of(found.feeds, feeding_json)},
-          {"history", history_json(health.history, kIncidentsOfAWorker, status.machine, names)},
-          {"history_is_cut", health.history.size() > kIncidentsOfAWorker}};
+  return {
+      {"name", *name},
+      {"presence", presence_json(found.presence, names)},
+      {"newest", stamp_json(queries.knows(*id))},
+      {"published", published_json(published, *id, names.machine)},
+      {"freshest", freshest_json(found.current, names)},
+      {"previous", freshest_json(found.previous, names)},
+      {"busy_for_ms", health.busy.empty() ? Json() : Json(in_ms(health.busy[0].remaining))},
+      {"queue", found.queue ? queue_json(*found.queue) : Json()},
+      {"stuck", stuck_json(found.stuck, names)},
+      {"slow", slow_json(health.slow, names)},
+      {"saving", saving_json(health.saving, names)},
+      {"feeds", array_of(found.feeds, feeding_json)},
+      {"history", history_json(health.history, kIncidentsOfAWorker, status.machine, agents, names)},
+      {"history_is_cut", health.history.size() > kIncidentsOfAWorker}};
 }
 
 Json versions_json(const FleetWaits& survey, const Status& status) {
@@ -276,7 +280,7 @@ Json route(const Request& request, Queries& queries, const StampHistory& history
     return fleet_answer(request, queries, status, published, agents, names);
   if (request.path == "/api/waits") return waits_answer(request, status, agents, names);
   if (request.path == "/api/worker")
-    return worker_answer(request, queries, status, published, names);
+    return worker_answer(request, queries, status, published, agents, names);
   if (request.path == "/api/matrix") return matrix_answer(request, queries, history);
   throw Refusal{404,
                 "the API has /api/members, /api/fleet, /api/waits, /api/worker and /api/matrix"};

@@ -86,7 +86,7 @@ Json slow_json(const std::vector<Slowness>& all, const FleetNames& names) {
 }
 
 Json history_json(std::vector<Incident> history, std::size_t most, MachineId here,
-                  const FleetNames& names) {
+                  const Agents& agents, const FleetNames& names) {
   history.resize(std::min(history.size(), most));
   const Duration since_1970 = std::chrono::system_clock::now().time_since_epoch();
   return array_of(history, [&](const Incident& incident) {
@@ -98,6 +98,7 @@ Json history_json(std::vector<Incident> history, std::size_t most, MachineId her
                  {"time_ms", in_ms(since_1970 - incident.age)}};
     if (incident.is_about_machine()) {
       json["machine_name"] = names.machine(incident.subject);
+      json["stopped"] = agents.is_a_stop(incident);
     } else {
       json["name"] = names.worker(incident.subject);
     }

@@ -15,7 +15,7 @@ Json crash_loop_json(const CrashLoop& loop);
 Json saving_json(const std::vector<SavingTrouble>& all, const FleetNames& names);
 Json slow_json(const std::vector<Slowness>& all, const FleetNames& names);
 Json history_json(std::vector<Incident> history, std::size_t most, MachineId here,
-                  const FleetNames& names);
+                  const Agents& agents, const FleetNames& names);
 Json stuck_json(const std::vector<StuckChannel>& all, const FleetNames& names);
 Json queue_json(const QueueStatus& queue);
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <hearsay/observer.hpp>
 #include <map>
 
@@ -29,8 +30,12 @@ inline std::vector<MachineId> excused_machines(Queries& queries, const Status& s
 inline std::vector<MachineStatus> lost_machines(Queries& queries, const Status& status) {
   const std::vector<MachineId> excused = excused_machines(queries, status);
   std::vector<MachineStatus> lost = status.machines;
+  std::erase_if(lost, std::mem_fn(&MachineStatus::heard));
+  // The list is a moment older than the count, so after a start it has machines that are heard.
+  const bool is_behind = lost.size() + status.coverage.machines_heard > status.coverage.machines;
   std::erase_if(lost, [&](const MachineStatus& one) {
-    return one.heard || std::ranges::binary_search(excused, one.machine);
+    return (is_behind && one.unheard_for == kUnknownAge) ||
+           std::ranges::binary_search(excused, one.machine);
   });
   return lost;
 }

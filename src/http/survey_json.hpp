@@ -26,6 +26,7 @@ Json cause_json(const SlowCause& cause, const Worker& worker, const Machine& mac
   Json json{{"kind", kKinds.at(static_cast<std::size_t>(kind))}};
   if (kind == WaitPlace::Kind::worker) {
     json["worker"] = worker(first);
+    json["worker_id"] = first;
   } else {
     json["machines"].push_back(machine(static_cast<MachineId>(first)));
     if (kind != WaitPlace::Kind::machine) json["machines"].push_back(machine(second));

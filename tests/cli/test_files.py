@@ -77,6 +77,7 @@ def test_init_refuses_bad_input_and_writes_nothing(shell, options, stdin, words)
 
 def test_a_broken_fleet_file_is_reported_with_its_line(shell):
     assert "cannot read fleet.toml" in shell.run("status", 3)
+    assert b"a machine that joins" in shell.last.stderr
     shell.run("init")
     file = shell.folder / "fleet.toml"
     file.write_text(file.read_text() + 'w2 = { id = 1, machine = "m0" }\n')

@@ -96,6 +96,15 @@ def test_a_worker_that_retires_before_its_log_is_read_has_no_state(shell):
     assert backup.finish() == 0 and "w0" in manifest_of(shell.folder / "saved")["stateless"]
 
 
+def test_a_restore_into_a_fleet_with_no_record_names_that(saved, other):
+    other.run("init --machines 3 --workers 4")
+    other.start_agents("m0")
+    eventually(
+        lambda: "start all of its witnesses" in other.run(f"restore {saved} --timeout 1s", None)
+    )
+    assert b"damaged log" not in other.last.stdout
+
+
 def test_a_log_past_the_quota_is_not_restored_in_part(saved, other):
     other.boot("--machines 1 --workers 4 --log-quota 1MiB")
     assert restore(other, saved, 2)["w0"] == "failed"

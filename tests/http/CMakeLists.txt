@@ -16,7 +16,7 @@ target_link_libraries(fake_dashboard PRIVATE hearsay_http_dashboard)
 
 # Debian's own Python, since its packages provide pytest and Selenium.
 set(pytest /usr/bin/python3 -B -m pytest -q -p no:cacheprovider)
-foreach(name page statements trouble)
+foreach(name page statements trouble upkeep)
   add_test(NAME http.${name} COMMAND ${pytest} ${CMAKE_CURRENT_SOURCE_DIR}/${name}_test.py)
   set_tests_properties(http.${name} PROPERTIES
     ENVIRONMENT FAKE_DASHBOARD=$<TARGET_FILE:fake_dashboard> LABELS no_sanitizer)

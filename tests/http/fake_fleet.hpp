@@ -66,6 +66,11 @@ class FakeFleet final : public Queries {
   std::atomic<bool> has_moved =
       false;                          // `kCrashed` since its crash, and `kSaved` before a restart.
   std::atomic<bool> has_gap = false;  // In the history.
+  std::atomic<unsigned> first_unmet = 0xffff;  // The list of machines has heard none from this on.
+  std::atomic<bool> has_namesake = false;      // Worker 8 has retired, and 9 has its name.
+  std::atomic<bool> has_migrated = false;      // Worker 2 has closed, and belongs on machine 3.
+  std::atomic<unsigned> unsaved = 0;           // The workers with the lowest ids.
+  std::atomic<unsigned> level = 0;             // Of at most 9.
   const MachineId machines;
 
   Stamp knows(WorkerId q) override {
@@ -105,6 +110,7 @@ class FakeFleet final : public Queries {
   Presence presence(WorkerId q) override {
     if (q == excused || (lost(q) && scaled_in))
       return {.worker = q, .incarnation = kIncarnation, .cause = Cause::closed, .optional = true};
+    if (q == 2 && has_migrated) return {q, kIncarnation, Cause::closed, kEvent, kEvent};
     const Cause cause = lost(q)             ? Cause::machine_unheard
                         : q == kCrashed     ? Cause::crashed
                         : q == also_crashed ? Cause::crashed
@@ -137,7 +143,8 @@ class FakeFleet final : public Queries {
   std::vector<Member> members() override {
     std::vector<Member> all;
     for (WorkerId id = 0; id < workers(); ++id) {
-      const auto machine = static_cast<MachineId>(id % machines);
+      if (id == 8 && has_namesake) continue;
+      const auto machine = static_cast<MachineId>(id == 2 && has_migrated ? 3 : id % machines);
       all.push_back({id, name_of(id), machine, machine_name(machine)});
     }
     return all;
@@ -150,7 +157,7 @@ class FakeFleet final : public Queries {
 
   Result<WorkerId> find(std::string_view name) override {
     for (WorkerId id = 0; id < workers(); ++id) {
-      if (name_of(id) == name) return id;
+      if (name_of(id) == name && !(id == 8 && has_namesake)) return id;
     }
     return fail(Errc::unknown_worker, "no worker is named " + std::string(name));
   }
@@ -186,7 +193,10 @@ class FakeFleet final : public Queries {
     Status answer{.state = state, .coverage = coverage()};
     for (MachineId id = 0; id < machines; ++id) {
       answer.machines.push_back({id, false, !lost(id), presence(id).silent_for});
+      if (id >= first_unmet) answer.machines.back() = {id, false, false, kUnknownAge};
     }
+    if (level != 0)
+      answer.metrics = {{"fleet_level", "", false, level}, {"newest_level", "", false, 9}};
     if (state == AgentState::waiting) answer.waiting_for = {2, 3};
     if (is_stuck) {
       using namespace std::chrono_literals;
@@ -223,6 +233,8 @@ class FakeFleet final : public Queries {
       answer.history.push_back({Kind::machine_back, 0, 1, 100min, 100min});
       answer.history.push_back({Kind::machine_lost, 0, 1, 101min, 101min});
     }
+    for (WorkerId id = 0; id < unsaved; ++id)
+      answer.saving.push_back({id, StateObstacle::too_few_witnesses, {3}});
     if (is_slow) answer.saving = {{7, StateObstacle::slow_machine, {3}}};
     if (is_slow)
       answer.slow = {{8, 1, Holdup::reader, 8, 69, 525ms}, {9, 2, Holdup::window, 2, 12, 810ms}};
@@ -245,6 +257,7 @@ class FakeFleet final : public Queries {
 
   [[nodiscard]] std::string name_of(WorkerId id) const {
     if (has_twins && id < 2) return id == 0 ? "twin" : "Twin";
+    if (has_namesake && id == 9) return "worker-8";
     if (long_names) {
       constexpr std::array kKinds{"disk-usage", "network-latency", "certificate-expiry", "log"};
       return kKinds[id / machines % 4] + std::string("-collector-") +

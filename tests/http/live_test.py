@@ -106,7 +106,8 @@ def test_a_clean_stop_is_told_from_a_failure_and_waits_are_shown(page, fleet):
     page.shows("#stages", "on links")
     page.shows("#versions", "3 started in the last 10 min")
     fleet.agents[1].terminate()
-    page.shows("#banner", "stopped cleanly: m1.")
+    page.shows("#banner", "Stopped cleanly: m1.")
+    page.shows("#history", "machine m1 stopped cleanly")
     assert "Down or cut off" not in page.one("#banner").text
     page.shows("#causes", "This lacks what was read on 1 machine")
     fleet.agents[1].wait()
@@ -115,6 +116,13 @@ def test_a_clean_stop_is_told_from_a_failure_and_waits_are_shown(page, fleet):
     page.has("#fleet .stopped", 0)
     again.kill()
     page.shows("#banner", "Down or cut off, and perhaps still running: m1.")
+    page.shows("#history", "lost or cut off")
+
+
+def test_with_most_agents_stopped_it_does_not_blame_its_own(page, fleet):
+    for agent in fleet.agents[1:]:
+        agent.terminate()
+    page.shows("#banner", "Stopped cleanly: m1, m2. Saves may wait")
 
 
 def test_a_machine_that_has_left_says_so(page, fleet):

@@ -4,7 +4,9 @@ import contextlib
 import copy
 import itertools
 import json
+import os
 import re
+import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -174,7 +176,7 @@ def test_no_message_is_lost(cluster):
             with pytest.raises(AssertionError):
                 stuck.probe()
             assert stuck.exec(*stuck.container["lifecycle"]["preStop"]["exec"]["command"]) == ""
-            first_agent.surge().replace()
+            first_agent = first_agent.surge().replace()
             shard = shard.replace(spot_agent.node)
             # A queue waits, with no worker open, while its agent is replaced.
             collector.delete()
@@ -197,3 +199,19 @@ def test_no_message_is_lost(cluster):
         eventually(lambda: sending.result() - 1 in received(cluster, name))
         assert received(cluster, name) == list(range(sending.result()))
     assert "failed" not in (sender.folder / "log").read_text()
+
+    assert_that_trouble_halts_a_rollout(witnesses[0], first_agent)
+
+
+def assert_that_trouble_halts_a_rollout(witness, serving):
+    def is_ready(pod):
+        with contextlib.suppress(AssertionError):
+            return pod.probe()
+
+    standby = serving.successor()
+    os.kill(witness.pid(), signal.SIGSTOP)
+    eventually(lambda: hears(serving) == (6, 7))
+    assert not is_ready(standby)
+    # Kubernetes would delete an old pod that is not ready, whatever its successor does.
+    os.kill(serving.pid(), signal.SIGSTOP)
+    assert is_ready(serving)

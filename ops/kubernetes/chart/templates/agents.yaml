@@ -6,7 +6,8 @@ metadata:
   name: {{ $.Release.Name }}-{{ .name }}
   labels: {{- include "hearsay.labels" $ | nindent 4 }}
 spec:
-  minReadySeconds: 5
+  # Time for the agents that have just taken over to fail, and so halt the rollout.
+  minReadySeconds: 15
   updateStrategy:
     # The new pod stands by, and the old one is stopped once that is ready.
     rollingUpdate: {maxSurge: 5%, maxUnavailable: 0}
@@ -55,6 +56,9 @@ spec:
             - name: NODE
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
           # Either pod could answer on the node's port, so the agent's own word comes first.
+          # A rollout takes no heed of pods that have taken over, so a standby is not ready while as
+          # many machines are unheard as one step replaces. It deletes at once every old pod that is
+          # not ready, so one that has been ready stays so.
           readinessProbe:
             exec:
               command:
@@ -62,12 +66,16 @@ spec:
                 - -ec
                 - |
                   case $(tail -n 1 /pod/said) in
-                    "standing by") hearsay status --safe-to-stop ;;
+                    "standing by")
+                      [[ $(hearsay status) =~ hears\ ([0-9]+)\ of\ ([0-9]+) ]] || exit 1
+                      ((20 * BASH_REMATCH[1] > 19 * BASH_REMATCH[2])) || exit 1
+                      hearsay status --safe-to-stop ;;
                     serving)
+                      [ ! -e /pod/was-ready ] || exit 0
                       exec 3<>/dev/tcp/127.0.0.1/{{ $.Values.metricsPort }}
                       printf 'GET /ready HTTP/1.1\r\nHost: localhost\r\n\r\n' >&3
                       read -r _ status _ <&3
-                      [ "$status" = 200 ] ;;
+                      [ "$status" = 200 ] && : >/pod/was-ready ;;
                     *) exit 1 ;;
                   esac
             periodSeconds: 2
