@@ -191,6 +191,8 @@ class AsyncWorker(BaseWorker):
                 )
             ):
                 await self._wait(ticket, Interest.ROOM, next(waits), deadline)
+                # Those that were woken with it must try before its next send does.
+                self._turn_is_over = turns(0)
         return sent
 
     async def send_to_all(

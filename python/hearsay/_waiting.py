@@ -74,9 +74,9 @@ def slices(timeout: float | None, failure: str, longest: float = SLICE) -> Itera
             raise TimedOut(failure)
 
 
-def turns() -> Iterator[bool]:
+def turns(calls_left: int = CALLS_PER_TURN - 1) -> Iterator[bool]:
     """For each call of a task, whether it must first let others run."""
-    return itertools.cycle([False] * (CALLS_PER_TURN - 1) + [True])
+    return itertools.cycle([calls == calls_left for calls in range(CALLS_PER_TURN)])
 
 
 class QuickAnswers:

@@ -18,14 +18,18 @@ namespace hearsay::cli {
 template <class Attempt>
 auto await_agent(std::optional<Duration> timeout, Attempt attempt) {
   constexpr Duration kQuietWait = std::chrono::seconds(1);
-  const Duration most = WorkerOptions{}.timeout;
-  const Duration rest = std::min(timeout.value_or(most), most) - kQuietWait;
+  const Duration rest = timeout.value_or(WorkerOptions{}.timeout) - kQuietWait;
   auto result = attempt(kQuietWait);
   if (result || result.error().code != Errc::no_agent || rest <= Duration{}) {
     return must(std::move(result));
   }
   warn("waiting " + format_duration(rest) + " more: " + result.error().message());
   return must(attempt(rest));
+}
+
+// For a command whose timeout is for messages, and may be hours.
+inline Duration wait_for_agent(std::optional<Duration> timeout) {
+  return std::min(timeout.value_or(Duration::max()), WorkerOptions{}.timeout);
 }
 
 // Those of the agent that the worker would open on.

@@ -38,9 +38,10 @@ Result<Reply> ask_until_stopped(Worker& worker, WorkerId peer, const RequestOpti
 Exit run_request(const RequestOptions& options) {
   if (options.from == options.to)
     throw Failure(Exit::usage, "--from and --to must differ, since this command receives nothing");
-  const WorkerId peer = names_for(options.fleet, options.from, options.timeout).id_of(options.to);
+  const WorkerId peer =
+      names_for(options.fleet, options.from, wait_for_agent(options.timeout)).id_of(options.to);
   const auto worker = open_worker({.fleet = options.fleet, .name = options.from}, Role::only_sends,
-                                  options.timeout);
+                                  wait_for_agent(options.timeout));
   catch_stop_signals();
   const Result<Reply> reply = ask_until_stopped(*worker, peer, options);
   std::ignore = worker->close(Clock::now());

@@ -33,7 +33,7 @@ class Sender {
       : options_(options),
         peer_(peer),
         worker_(open_worker({.fleet = options.fleet, .name = options.from}, Role::only_sends,
-                            options.timeout)) {
+                            wait_for_agent(options.timeout))) {
     worker_->stepwise().count_refusals(0);  // It waits for room in slices, so as to notice Ctrl-C.
   }
 
@@ -169,7 +169,8 @@ Exit run(const Options& options) {
   if (options.expires > SendOptions::kLongestLife)
     throw Failure(Exit::usage, "--expires can be 30 days at most");
   // Apart, so that this mapping of the view is gone before the worker makes its own.
-  const WorkerId peer = names_for(options.fleet, options.from, options.timeout).id_of(options.to);
+  const WorkerId peer =
+      names_for(options.fleet, options.from, wait_for_agent(options.timeout)).id_of(options.to);
   Sender sender(options, peer);
   catch_stop_signals();
   try {

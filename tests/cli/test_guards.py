@@ -95,3 +95,11 @@ def test_a_backup_from_a_lost_stay_replaces_nothing_that_was_saved_since(shell):
     shell.run("fleet move worker w0 --to m2")
     eventually(lambda: "may be the newer one" in shell.run("restore saved.jsonl -m m2", 4))
     assert shell.until("fetch w0") == "newest"
+
+
+def test_a_command_about_state_waits_for_its_agent_as_long_as_it_is_told(shell):
+    shell.run("init --machines 1")
+    writer = shell.start("log append --as w0 --timeout 51s record")
+    writer.wait_for("waiting 50 s more")
+    shell.start_agents("m0")
+    assert writer.finish() == 0

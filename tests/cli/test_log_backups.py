@@ -98,7 +98,7 @@ def test_a_worker_that_retires_before_its_log_is_read_has_no_state(shell):
 
 def test_a_restore_into_a_fleet_with_no_record_names_that(saved, other):
     other.run("init --machines 3 --workers 4")
-    other.start_agents("m0")
+    other.start_agents("m0", "m1")
     eventually(
         lambda: "start all of its witnesses" in other.run(f"restore {saved} --timeout 1s", None)
     )

@@ -3,7 +3,7 @@
 - Rank: 2
 - State: fixed
 - Found by: an independent tester (a model)
-- Test: `Waiters.AreServedByAgeWhateverTheirLines`
+- Test: `Waiters.AreServedByAgeWhateverTheirLines`, `test_a_task_that_has_had_room_lets_others_try_before_it_takes_more`
 - Cost: The lookout sorts the heads of its lines at each wake-up
 
 ## How it showed
@@ -19,5 +19,7 @@ Followers were sorted by line, which for room begins with the peer's id. `Waiter
 ## Fix
 
 A wait for room has the time at which it began as its place. The lookout tries the heads of all lines by that, and the oldest succeeds it. The script's 24 threads then sent 474 to 508 each.
+
+asyncio had the same fault by another cause: a task that was served sent again before those woken with it had run, and 24 tasks sent 1 to 216 each. Its next send now gives way first, and they sent 251 to 267. Goroutines were even already.
 
 A new send still tries once before it joins a line. Refusing it while others wait would stop sends to healthy channels behind a stuck one.
