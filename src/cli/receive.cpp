@@ -124,7 +124,7 @@ Exit run(const Options& options) {
                                    .news_about = options.news_about,
                                    .news_about_all = options.news,
                                    .fresh_queue = options.fresh_queue},
-                                  Role::receives_too, options.limits.timeout);
+                                  Role::receives_too, wait_for_agent(options.limits.timeout));
   if (options.queue_grace) must(worker->set_queue_grace(*options.queue_grace));
   Names names(must(Finder::at(options.fleet)), must(agent_of(*worker)));
   own_outcomes(*worker);
