@@ -110,6 +110,7 @@ LogJobEnd LogFiles::list() const {
   for (; entry != std::filesystem::directory_iterator(); entry.increment(error)) {
     const std::optional<LogFile> file = log_file_named(entry->path().filename().native());
     if (!file) continue;
+    ++*steps_;
     struct stat status {};
     if (stat(entry->path().c_str(), &status) == 0) {
       const off_t pages = std::min<off_t>(status.st_size / offset_of_page(1), UINT32_MAX);
@@ -146,6 +147,7 @@ Result<> LogFiles::sync_names() const {
     const auto folder = os::open_file(path / ".", O_RDONLY | O_DIRECTORY);
     if (!folder) return fail(folder.error());
     if (fsync(folder->get()) != 0) return os::refused("sync", path.native());
+    ++*steps_;
   }
   return {};
 }
@@ -192,16 +194,21 @@ std::vector<LogJobEnd> LogFiles::write(std::span<const LogJob> jobs) const {
         sync_file_range(writes[one].file.get(), 0, 0, SYNC_FILE_RANGE_WRITE) != 0 &&
         (errno == EIO || errno == ENOSPC || errno == EDQUOT))
       outcome = refused("write", path_of(jobs[one].file));
+    ++*steps_;
   }
+  std::optional<Result<>> names;  // One sync serves all the files that have been made.
   for (std::size_t one = 0; one < jobs.size(); ++one) {
     Result<>& outcome = ends[one].outcome;
     const auto& [file, size_before] = writes[one];
     if (outcome && fdatasync(file.get()) != 0) outcome = refused("sync", path_of(jobs[one].file));
+    ++*steps_;
     // With no journal, a failed sync may have lost the disk's note of where new blocks are, and a
     // write to the same blocks would not make that note again.
     if (!outcome && file) std::ignore = ftruncate(file.get(), size_before);
     if (!outcome) ends[one].free_pages = 0;
-    if (outcome && jobs[one].kept_pages == 0) outcome = sync_names();
+    if (!outcome || jobs[one].kept_pages != 0) continue;
+    if (!names) names = sync_names();
+    outcome = *names;
   }
   return ends;
 }

@@ -1,6 +1,7 @@
 // The files of logs' pages, on a real disk.
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 
 #include "agent/tasks.hpp"
@@ -26,6 +27,8 @@ class LogFiles {
   [[nodiscard]] std::vector<LogJobEnd> perform_all(std::span<const LogJob> jobs) const;
   [[nodiscard]] LogJobEnd perform(const LogJob& job) const { return perform_all({&job, 1})[0]; }
   [[nodiscard]] std::filesystem::path path_of(const LogFile& file) const;
+  // As in `LogDisk`. For any thread.
+  [[nodiscard]] std::uint64_t steps_done() const { return *steps_; }
 
  private:
   struct Write {
@@ -42,6 +45,8 @@ class LogFiles {
 
   std::filesystem::path folder_;
   std::uint64_t left_free_;
+  std::unique_ptr<std::atomic<std::uint64_t>> steps_ =
+      std::make_unique<std::atomic<std::uint64_t>>();
 };
 
 // Does those jobs on a thread of their own, which the first job starts. For the loop's thread.
@@ -53,6 +58,7 @@ class ThreadedLogDisk final : public LogDisk {
   LogJobEnd list_at_start() override { return files_.perform({}); }
   void begin(std::span<const LogJob> jobs) override;
   std::vector<LogJobEnd> take_ends() override { return std::exchange(ends_, {}); }
+  [[nodiscard]] std::uint64_t steps_done() const override { return files_.steps_done(); }
   // As in `TaskThread`.
   bool wind_down();
 

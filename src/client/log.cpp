@@ -148,8 +148,9 @@ Result<> RoomLog::try_find_commit() {
   if (!reader_) reader_.emplace(visit_->access(), column_of(subject_), incarnation_);
   Result<std::size_t> ring;
   if (own_ != nullptr) {
-    const RingClaim claim = RingClaim::of(column_of(subject_), own_->incarnation());
-    ring = LogOwner::while_open(*own_, [&] { return claim_ring(visit_->access(), claim); });
+    const Incarnation own = own_->incarnation();
+    ring = LogOwner::while_open(
+        *own_, [&] { return claim_ring(visit_->access(), column_of(subject_), own); });
     if (!ring) return fail(ring.error());
   }
   if (!is_in_service()) return inquire();

@@ -18,9 +18,14 @@ LogLimits LogLimits::within(std::size_t max_state_bytes) {
   return limits;
 }
 
-Result<std::size_t> claim_ring(const LogAccess& access, RingClaim claim) {
+Result<std::size_t> claim_ring(const LogAccess& access, WorkerId column, Incarnation incarnation) {
   auto& rings = access.room.header().rings;
-  const auto is_own = [&](const LogRing& ring) { return ring.claim.load() == claim; };
+  const RingClaim claim = RingClaim::of(column, incarnation);
+  // The claim is read last: only this worker makes it, so it has stood since before the others.
+  const auto is_own = [&](const LogRing& ring) {
+    return (ring.run.load() == 0 || ring.incarnation.load() == incarnation) &&
+           ring.claim.load() == claim;
+  };
   if (const auto own = std::ranges::find_if(rings, is_own); own != rings.end()) {
     if (own->run.load() != 0) return own - rings.begin();
     const LogTrouble trouble = own->trouble.load();

@@ -22,7 +22,7 @@ struct LogLimits {
 
 // The incarnation's ring. Fails with `empty` until the agent has granted one, or with `no_room` or
 // `incompatible`, which may pass too.
-Result<std::size_t> claim_ring(const LogAccess& access, RingClaim claim);
+Result<std::size_t> claim_ring(const LogAccess& access, WorkerId column, Incarnation incarnation);
 
 // Tells how one run's ring fares, for as long as the room is mapped.
 struct RingGauge {

@@ -32,7 +32,8 @@ enum class LogTrouble : std::uint8_t {
   out_of_reach,
 };
 
-// Names one incarnation in a word, so that no death leaves half a claim.
+// Asks for a ring in one word, so that no death leaves half a claim. That holds only a part of an
+// incarnation, so a ring is whose `LogRing::incarnation` says.
 struct RingClaim {
   std::uint64_t is_made : 1 = 0;
   std::uint64_t worker : 16 = 0;

@@ -54,10 +54,11 @@ class LoggingFleet {
       rig_.workers[kOwner] = std::make_unique<sim::WorkerProcess>(home(), kOwner);
       if (!rig_.boot(10 * kSecond)) sim::violate("no progress", "the worker cannot open again");
     }
-    const RingClaim claim = RingClaim::of(kOwner, rig_.endpoint(kOwner).incarnation());
+    const Incarnation own = rig_.endpoint(kOwner).incarnation();
     const LogAccess room = access(home());
     Result<std::size_t> ring;
-    if (!rig_.run_until([&] { return (ring = claim_ring(room, claim)).has_value(); }, 5 * kSecond))
+    if (!rig_.run_until([&] { return (ring = claim_ring(room, kOwner, own)).has_value(); },
+                        5 * kSecond))
       return false;
     const std::optional<LogHead> head = read_on(home());
     if (!head || !rig_.endpoint(kOwner).begin_log()) return false;

@@ -19,10 +19,10 @@ class LogRooms : public Saved {
     return access.value();
   }
   Result<std::size_t> claim(WorkerId worker) {
-    const RingClaim own = RingClaim::of(worker, rig.endpoint(worker).incarnation());
-    std::ignore = claim_ring(room(), own);
+    const Incarnation own = rig.endpoint(worker).incarnation();
+    std::ignore = claim_ring(room(), worker, own);
     rig.run_for(200 * kMillisecond);
-    return claim_ring(room(), own);
+    return claim_ring(room(), worker, own);
   }
   std::size_t areas() {
     return (rig.computers[0].log_room_file->allocated() - LogRoom::kHeaderBytes) /

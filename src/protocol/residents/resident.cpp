@@ -53,8 +53,10 @@ std::optional<std::uint64_t> Resident::draw_number() const {
   const WorkerEntry* entry = context_.fleet.worker(id);
   const SerialRange range = context_.view.header->tenure.live().range;
   if (entry == nullptr || permit_.is_disputed || !context_.stays.may_start(id)) return std::nullopt;
+  // The serial rises even from one stay to the next, since a `RingClaim` has only that.
+  const std::uint64_t serial = std::max(range.first, serial_of(permit_.incarnation) + 1);
   const std::uint64_t number =
-      std::max(permit_.incarnation + 1, incarnation_of(entry->moves, range.first));
+      std::max(permit_.incarnation + 1, incarnation_of(entry->moves, serial));
   const Moves stay = std::max(entry->moves, permit_.stay);
   // An agent that has restarted may lack the entry by which the last one drew.
   const bool has_era = permit_.incarnation != 0 && stay == permit_.stay &&

@@ -81,6 +81,8 @@ class LogDisk {
   virtual void begin(std::span<const LogJob> jobs) = 0;
   // In the jobs' order. Empty until all have ended.
   virtual std::vector<LogJobEnd> take_ends() = 0;
+  // It changes whenever the disk has ended a part of a job, such as one file's sync.
+  [[nodiscard]] virtual std::uint64_t steps_done() const = 0;
 };
 
 }  // namespace hearsay

@@ -21,7 +21,8 @@ bool LogGate::hold(WorkerId subject, Stamp stamp, SharedHead head, MachineId sou
                 std::move(head),
                 source,
                 std::move(admit),
-                context_.now};
+                context_.now,
+                source == context_.self};
   return true;
 }
 
@@ -93,9 +94,10 @@ bool LogGate::review(Store::Key key, Held& held) {
     return true;
   if (held.failure) return context_.now - held.failed_at >= context_.tuning.state.disk_retry_gap;
   if (store_.wants(key.first, held.stamp)) {
+    // Another member can take this one's place, but only this disk can take a mailbox's commit.
+    const bool is_hung = held.is_own ? store_.disk().has_given_out() : store_.disk().is_hung();
     // Until the scan has ended, it is not known which pages count.
-    if (logs_.is_hung() || (!store_.is_open() && !store_.is_scanning()))
-      give_up(held, Failure::unable);
+    if (is_hung || (!store_.is_open() && !store_.is_scanning())) give_up(held, Failure::unable);
     if (held.failure || !store_.is_open() || !store_.pages().has_all(held.owner, *held.head) ||
         !prove(key, held))
       return false;

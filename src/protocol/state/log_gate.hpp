@@ -37,6 +37,11 @@ class LogGate {
   void for_each_head(const Store::HeadVisitor& visit) const;
   // Those with a head that has waited since then, or longer, and has not failed.
   [[nodiscard]] std::vector<WorkerId> subjects_held_since(Time time) const;
+  // Whether that incarnation's has.
+  [[nodiscard]] bool is_held_since(Store::Key key, Time time) const {
+    const auto found = held_.find(key);
+    return found != held_.end() && found->second.held_at <= time;
+  }
   // How many it has pulled and synced so far.
   [[nodiscard]] std::uint64_t pages_synced() const { return pages_synced_; }
 
@@ -63,6 +68,7 @@ class LogGate {
     MachineId source = 0;
     Admit admit;
     Time held_at = 0;
+    bool is_own = false;            // No other machine gave it.
     std::deque<Piece> pieces = {};  // In the head's order.
     std::size_t proven = 0;         // So many of its runs end in the very page that it names.
     bool is_proving = false;

@@ -40,6 +40,9 @@ class LogPages {
 
   // The first pages of the range that do not count. Empty if all do.
   [[nodiscard]] PageRange first_gap(RunKey run, PageRange range) const;
+  [[nodiscard]] bool counts(RunKey run, PageNumber page) const {
+    return first_gap(run, {page, page + 1}).empty();
+  }
   // The first that count, at that page or after it, in that run or a later one.
   [[nodiscard]] std::optional<std::pair<RunKey, PageRange>> next(RunKey run, PageNumber from) const;
   [[nodiscard]] std::uint64_t count_lacking(Owner owner, const LogHead& head) const;

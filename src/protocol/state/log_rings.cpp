@@ -33,14 +33,12 @@ std::vector<LogStore::OpenRun> LogRings::open_runs() const {
   return runs;
 }
 
-// Null once its process has gone. One that is only evicted may still write to the ring.
-const Resident* LogRings::claimant(RingClaim claim) const {
-  const Resident* resident = residents_.find(static_cast<WorkerId>(claim.worker));
-  if (resident == nullptr || claim != RingClaim::of(resident->id, resident->permit().incarnation))
-    return nullptr;
-  return resident->permit().phase == Phase::running || context_.host.is_open(resident->id)
-             ? resident
-             : nullptr;
+// One that is only evicted may still write to its ring.
+const Resident* LogRings::open_resident(WorkerId worker) const {
+  const Resident* resident = residents_.find(worker);
+  const bool is_open = resident != nullptr && (resident->permit().phase == Phase::running ||
+                                               context_.host.is_open(worker));
+  return is_open ? resident : nullptr;
 }
 
 void LogRings::tell(std::size_t index, LogTrouble trouble) {
@@ -105,17 +103,19 @@ void LogRings::review() {
     if (found == grants_.end()) {
       const RingClaim claim = ring(index).claim.load();
       if (claim == RingClaim()) continue;
-      const Resident* resident = claimant(claim);
-      resident != nullptr ? grant(index, *resident) : end_claim(index);
+      const Resident* resident = open_resident(static_cast<WorkerId>(claim.worker));
+      resident != nullptr&& claim == RingClaim::of(resident->id, resident->permit().incarnation)
+          ? grant(index, *resident)
+          : end_claim(index);
       continue;
     }
     Grant& one = found->second;
     follow_heads(index, one);
-    if (one.is_writing || claimant(RingClaim::of(one.worker, one.incarnation)) != nullptr) continue;
-    // Its last head may need these pages. But a disk that refuses them must hold up no successor.
-    const bool is_last_head_due = !unsynced(index, one).empty() ||
-                                  publications_.untaken(one.worker).incarnation == one.incarnation;
-    if (one.trouble != LogTrouble::none || !is_last_head_due) end_claim(index);
+    const Resident* writer = open_resident(one.worker);
+    if (one.is_writing || (writer != nullptr && writer->permit().incarnation == one.incarnation))
+      continue;
+    // Its last head may need these pages, until `Publications` gives that up.
+    if (!publications_.may_have_untaken(one.worker, one.incarnation)) end_claim(index);
   }
 }
 

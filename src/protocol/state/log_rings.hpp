@@ -48,7 +48,7 @@ class LogRings {
 
   [[nodiscard]] LogRing& ring(std::size_t index) const { return areas_.room.header().rings[index]; }
   [[nodiscard]] PageRange unsynced(std::size_t index, const Grant& grant) const;
-  [[nodiscard]] const Resident* claimant(RingClaim claim) const;
+  [[nodiscard]] const Resident* open_resident(WorkerId worker) const;
   void grant(std::size_t index, const Resident& resident);
   void follow_heads(std::size_t index, Grant& grant);
   void tell(std::size_t index, LogTrouble trouble);

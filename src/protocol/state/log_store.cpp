@@ -89,7 +89,7 @@ bool LogStore::has_work() const {
 
 void LogStore::begin(std::vector<LogJob> jobs) {
   jobs_ = std::move(jobs);
-  job_began_at_ = context_.now;
+  store_.disk().note_step(DiskWatch::Queue::logs);
   if (disk_ != nullptr) disk_->begin(jobs_);
 }
 
@@ -100,6 +100,49 @@ void LogStore::begin_read() {
   begin(
       {{task.kind, pages_.file_of(task.stretch->run(), range.first),
         static_cast<std::uint32_t>(range.first % tuning_.file_pages), task.stretch->bytes(range)}});
+}
+
+// That of the page before, or the last of a head that it is to mend.
+bool LogStore::contradicts_known_sums(const Task& write) const {
+  const Stretch& stretch = *write.stretch;
+  const PageRange range = write.job_range;
+  const std::optional<std::uint64_t> before = pages_.last_sum(stretch.run(), range.first);
+  if (before && *before != stretch.page(range.first)->previous) return true;
+  return std::ranges::any_of(store_.keys_lacking_pages(), [&](const Store::Key& key) {
+    const Store::Version& damaged = store_.versions().at(key);
+    return std::ranges::any_of(damaged.written_head->runs, [&](const NamedPages& named) {
+      return RunKey{damaged.written.owner, named.run} == stretch.run() && range.first < named.end &&
+             named.end <= range.end && stretch.page(named.end - 1)->sum != named.last_sum;
+    });
+  });
+}
+
+// None for an ordinary append.
+std::optional<PageNumber> LogStore::neighbour_to_read(const Task& write) const {
+  const RunKey run = write.stretch->run();
+  const PageRange range = write.job_range;
+  const auto is_due = [&](PageNumber page) {
+    return pages_.counts(run, page) && std::ranges::count(write.compared, page) == 0;
+  };
+  if (range.first != 0 && !pages_.last_sum(run, range.first) && is_due(range.first - 1))
+    return range.first - 1;
+  return is_due(range.end) ? std::optional(range.end) : std::nullopt;
+}
+
+// One that cannot be read stops counting, and so is no neighbour.
+void LogStore::compare_with(Task& write, PageNumber neighbour) {
+  const auto stretch = std::make_shared<Stretch>(
+      write.stretch->run(), PageRange{neighbour, neighbour + 1}, held_neighbour_);
+  const auto compare = [&write, neighbour, stretch](const Result<>&) {
+    if (!stretch->is_full()) return;
+    const LogPage read = *stretch->page(neighbour);
+    write.compared.push_back(neighbour);
+    write.is_of_other_history = neighbour < write.job_range.first
+                                    ? read.sum != write.stretch->page(neighbour + 1)->previous
+                                    : read.previous != write.stretch->page(neighbour - 1)->sum;
+  };
+  reads_.push_front({LogJob::Kind::read, stretch, compare});
+  begin_read();
 }
 
 // The first of each owner. Pages that count are never written again: a failed write could harm
@@ -116,13 +159,14 @@ void LogStore::begin_writes() {
       continue;
     const PageRange range = task->job_range = pages_.first_gap(run, stretch.range());
     if (range.empty()) return finish(writes_, task, {});
-    const std::optional<std::uint64_t> before = pages_.last_sum(run, range.first);
-    if (before && *before != stretch.page(range.first)->previous) {
+    if (task->is_of_other_history || contradicts_known_sums(*task)) {
       return finish(writes_, task,
                     fail(Errc::incompatible,
                          "this disk has other pages of that log, as when a running worker has "
                          "been cloned"));
     }
+    if (const std::optional<PageNumber> neighbour = neighbour_to_read(*task))
+      return compare_with(*task, *neighbour);
     const LogFile file = pages_.file_of(run, range.first);
     jobs.push_back({LogJob::Kind::write, file,
                     static_cast<std::uint32_t>(range.first % tuning_.file_pages),
@@ -153,6 +197,10 @@ void LogStore::finish(Tasks& tasks, Tasks::iterator task, const Result<>& outcom
 }
 
 bool LogStore::serve() {
+  if (!jobs_.empty() && disk_ != nullptr) {
+    const std::uint64_t steps = disk_->steps_done();
+    if (std::exchange(steps_seen_, steps) != steps) store_.disk().note_step(DiskWatch::Queue::logs);
+  }
   if (const std::vector<LogJobEnd> ends =
           !jobs_.empty() && disk_ != nullptr ? disk_->take_ends() : std::vector<LogJobEnd>();
       !ends.empty()) {
@@ -168,6 +216,7 @@ bool LogStore::serve() {
       end_read(ends.front());
     }
     jobs_.clear();
+    store_.disk().note_end(DiskWatch::Queue::logs);
   }
   const std::size_t begun =
       !jobs_.empty() && jobs_[0].kind != LogJob::Kind::write && !jobs_[0].bytes.empty() ? 1 : 0;
@@ -219,7 +268,13 @@ void LogStore::end_read(const LogJobEnd& end) {
   const PageRange range = reads_.front().job_range;
   stretch.accept(range.end);
   for (PageNumber page = stretch.unfilled().first; page < range.end; ++page) {
-    if (!stretch.page(page)) has_lost_ |= pages_.remove(stretch.run(), {page, page + 1});
+    const std::optional<LogPage> read = stretch.page(page);
+    if (!read) has_lost_ |= pages_.remove(stretch.run(), {page, page + 1});
+    // A head vouches from its last page down, so of two that do not fit the lower one is wrong.
+    const std::optional<LogPage> below =
+        read && page != range.first ? stretch.page(page - 1) : std::nullopt;
+    if (below && below->sum != read->previous && pages_.counts(stretch.run(), page))
+      has_lost_ |= pages_.remove(stretch.run(), {page - 1, page});
   }
   context_.metrics.copy_disk_failures += end.outcome ? 0 : 1;
   note_loss(end.outcome ? "they are damaged" : end.outcome.error().detail);

@@ -1,4 +1,7 @@
 // Reads and writes the pages of logs on this machine's disk, and keeps `Store::pages` true.
+//
+// Neighbouring pages that count are of one history: a write must fit what counts at both of its
+// ends. So the sum of a head's last page vouches for all of that run on this disk.
 #pragma once
 
 #include <list>
@@ -49,9 +52,7 @@ class LogStore {
   // Removes the file, unless it is no longer doomed by then.
   void remove(const LogFile& file) { removals_.insert(file); }
 
-  [[nodiscard]] bool is_hung() const {
-    return !jobs_.empty() && context_.now - job_began_at_ > context_.tuning.state.disk_timeout;
-  }
+  [[nodiscard]] bool is_hung() const { return store_.disk().is_stuck(DiskWatch::Queue::logs); }
   // A disk that nobody tries any more is not held to its last refusal for ever.
   [[nodiscard]] bool is_refusing() const {
     return is_hung() || (write_failure_ && context_.now - write_failed_at_ < tuning_.list_gap);
@@ -74,6 +75,9 @@ class LogStore {
     SharedStretch stretch;
     Done done;
     PageRange job_range = {};  // While it has a job.
+    // Of a write: the neighbours that have been read back, and whether any is of another history.
+    std::vector<PageNumber> compared = {};
+    bool is_of_other_history = false;
   };
   using Tasks = std::list<Task>;
 
@@ -82,6 +86,9 @@ class LogStore {
   void begin_next();
   void begin_read();
   void begin_writes();
+  [[nodiscard]] bool contradicts_known_sums(const Task& write) const;
+  [[nodiscard]] std::optional<PageNumber> neighbour_to_read(const Task& write) const;
+  void compare_with(Task& write, PageNumber neighbour);
   void enqueue_read(LogJob::Kind kind, SharedStretch stretch, Done done);
   void finish(Tasks& tasks, Tasks::iterator task, const Result<>& outcome);
   void end_list(const LogJobEnd& end);
@@ -100,6 +107,7 @@ class LogStore {
   LogDisk* disk_;                      // If the host has none, no job ever ends.
   std::array<std::size_t, 3> held_{};  // By use. Declared before all that holds a stretch.
   std::size_t held_wide_ = 0;          // Likewise.
+  std::size_t held_neighbour_ = 0;     // Likewise. It is one page at most.
   std::optional<Time> borrowed_at_;    // When that memory was last used, while it is borrowed.
   Time borrow_at_ = 0;
   Tasks reads_;  // The first may be under way.
@@ -109,7 +117,7 @@ class LogStore {
   bool has_just_removed_ = false;
   std::vector<LogJob> jobs_;
   std::vector<Tasks::iterator> writing_;  // Their tasks, if they are writes.
-  Time job_began_at_ = 0;
+  std::uint64_t steps_seen_ = 0;
   bool has_finished_any_ = false;
   bool has_lost_ = false;  // Since the store was told.
   Time list_at_ = kEndOfTime;

@@ -196,6 +196,8 @@ void Lookups::finish(Lookup& lookup, Impasse impasse) {
   const Round& round = lookup.round;
   Found found = lookup.found;
   note_seen(lookup.subject, std::max({found.stamp, found.last, found.newer}));
+  if (lookup.incarnation != 0 && round.reading.is_outlived(lookup.incarnation))
+    found = {.stamp = {}, .newer = {}, .last = found.last};
   if (found.newer <= found.stamp ||
       context_.view.is_bygone(lookup.subject, found.newer.incarnation))
     found.newer = {};
@@ -215,8 +217,10 @@ void Lookups::finish(Lookup& lookup, Impasse impasse) {
   // In the set's order, and not in that of the answers.
   std::ranges::for_each(round.reading.set().members(), add_copy);
   std::ranges::for_each(round.synced.span(), add_copy, &Synced::machine);
-  for (const Sighting& one : round.reading.known().span())
-    found.incarnations.add(one.stamp.incarnation);
+  for (const Sighting& one : round.reading.known().span()) {
+    if (!round.reading.is_outlived(one.stamp.incarnation))
+      found.incarnations.add(one.stamp.incarnation);
+  }
   const std::uint64_t number = lookup.number;
   LookupUser& user = *lookup.user;
   cancel(number);

@@ -12,22 +12,28 @@ void put_ask(Lane& lane, const PageAsk& ask) {
 
 }  // namespace
 
+void PagePulls::add_source(Get& get, MachineId machine) const {
+  const RecordedMachine* entry = placement_.record().machines.find(machine);
+  const bool is_gone = machine != context_.self && entry != nullptr && entry->written_off &&
+                       !placement_.has_route(machine);
+  if (!is_gone && std::ranges::count(get.sources, machine) == 0) get.sources.push_back(machine);
+}
+
+void PagePulls::add_keepers(Get& get, std::span<const MachineId> members) const {
+  for (const MachineId member : members) add_source(get, member);
+  add_source(get, placement_.home_of(get.subject));
+  const Placement::Machines earlier = placement_.earlier_homes(get.subject);
+  for (const MachineId home : earlier.span()) add_source(get, home);
+}
+
 void PagePulls::get(WorkerId subject, SharedStretch stretch, MachineId hint, Stamp saved,
                     Done done) {
-  Get get{subject, std::move(stretch), saved, std::move(done), {}};
-  const auto add = [&](MachineId machine) {
-    const RecordedMachine* entry = placement_.record().machines.find(machine);
-    const bool is_gone = machine != context_.self && entry != nullptr && entry->written_off;
-    if (!is_gone && std::ranges::count(get.sources, machine) == 0) get.sources.push_back(machine);
-  };
-  if (pages_.may_have(get.stretch->run(), get.stretch->unfilled().first)) add(context_.self);
-  add(hint);
-  const CopySet set = placement_.set_of(subject);
-  std::ranges::for_each(set.members(), add);
-  add(placement_.home_of(subject));
-  const Placement::Machines earlier = placement_.earlier_homes(subject);
-  std::ranges::for_each(earlier.span(), add);
-  add(context_.self);
+  Get get{subject, std::move(stretch), hint, saved, std::move(done), {}};
+  if (pages_.may_have(get.stretch->run(), get.stretch->unfilled().first))
+    add_source(get, context_.self);
+  add_source(get, hint);
+  add_keepers(get, placement_.set_of(subject).members());
+  add_source(get, context_.self);
   if (logs_.is_hung())
     std::ranges::stable_partition(get.sources, [&](MachineId one) { return one != context_.self; });
   ask(std::move(get));
@@ -54,7 +60,8 @@ void PagePulls::ask(Get get) {
 void PagePulls::end_ask(std::uint64_t number, Sequel sequel, Stamp newest) {
   Get get = std::move(gets_.extract(number).mapped());
   const MachineId source = get.sources.front();
-  if (get.stretch->is_full()) return get.done(End::got, source);
+  if (get.stretch->is_full())
+    return get.done(End::got, source != context_.self ? source : get.hint);
   if (get.stretch->unfilled().first != get.asked_from) {
     get.fruitless = {};
     return ask(std::move(get));
@@ -63,10 +70,19 @@ void PagePulls::end_ask(std::uint64_t number, Sequel sequel, Stamp newest) {
   const bool is_gone = source != context_.self && !placement_.is_present(source) &&
                        !placement_.may_be_restarting(source);
   if (sequel == Sequel::unable) (is_gone ? shown.is_any_gone : shown.is_any_unable) = true;
-  shown.is_needless |= sequel == Sequel::needless && newest >= get.saved &&
-                       placement_.record().includes(placement_.set_of(get.subject), source);
-  if (++shown.asks == get.sources.size()) return get.done(shown.end(), source);
+  const CopySet set = placement_.set_of(get.subject);
+  if (sequel == Sequel::needless && newest >= get.saved &&
+      placement_.record().includes(set, source)) {
+    shown.is_needless = true;
+    shown.is_vouched_needless |= !set.is_scattered() && placement_.is_named(set, source);
+  }
   std::ranges::rotate(get.sources, get.sources.begin() + 1);
+  if (const std::size_t asked = ++shown.asks; asked == get.sources.size()) {
+    // That nobody has it takes everybody's word. The set may have changed, or be scattered.
+    add_keepers(get, placement_.record().members_of(set));
+    if (asked == get.sources.size()) return get.done(shown.end(), source);
+    std::ranges::rotate(get.sources, get.sources.begin() + static_cast<std::ptrdiff_t>(asked));
+  }
   ask(std::move(get));
 }
 

@@ -20,7 +20,7 @@ class PagePulls {
     forsaken,  // Like `lacking`, but a machine that has been gone for seconds may have the page.
     out_of_reach,
   };
-  // `source` gave the last page, and is the best hint for the next ones.
+  // `source` is the best hint for the next ones, and never this machine unless `hint` was.
   using Done = std::function<void(End, MachineId source)>;
 
   PagePulls(Context& context, Sessions& sessions, const Placement& placement, const LogPages& pages,
@@ -43,17 +43,19 @@ class PagePulls {
   struct Fruitless {
     std::size_t asks = 0;
     bool is_needless = false;
+    bool is_vouched_needless = false;  // By a member that has forgotten nothing.
     bool is_any_unable = false;
     bool is_any_gone = false;
 
     [[nodiscard]] End end() const {
-      if (is_any_unable || (is_any_gone && !is_needless)) return End::out_of_reach;
+      if (is_any_unable || (is_any_gone && !is_vouched_needless)) return End::out_of_reach;
       return !is_needless ? End::lost : is_any_gone ? End::forsaken : End::lacking;
     }
   };
   struct Get {
     WorkerId subject = 0;
     SharedStretch stretch;
+    MachineId hint = 0;
     Stamp saved;
     Done done;
     std::vector<MachineId> sources;  // The first is being asked.
@@ -63,6 +65,8 @@ class PagePulls {
     Time asked_at = 0;
   };
 
+  void add_source(Get& get, MachineId machine) const;
+  void add_keepers(Get& get, std::span<const MachineId> members) const;
   void ask(Get get);
   void end_ask(std::uint64_t number, PagesGiven::Sequel sequel, Stamp newest = {});
 

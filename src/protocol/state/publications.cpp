@@ -118,6 +118,11 @@ void Publications::hold_head(Resident& resident, std::size_t index, Stamp stamp,
   const bool is_in_the_way = resident.mailbox.header->request.load() != permit.request ||
                              stamp.incarnation != permit.incarnation || !permit.hosted;
   if (!head || (is_in_the_way && (is_early || gate_.failure({resident.id, stamp.incarnation})))) {
+    const WorkerEntry* worker = context_.fleet.worker(resident.id);
+    if (head && worker != nullptr && stamp > std::ranges::max(resident.seen.taken)) {
+      context_.warn("gave up the last commit of " + worker->name +
+                    ", which was never saved, since its pages cannot be had or kept here");
+    }
     resident.seen.taken[index] = stamp;
     return;
   }
@@ -144,8 +149,10 @@ void Publications::take_versions(Resident& resident) {
   if (!are_of_one || !is_taken()) take(resident, are_of_one ? 1 - newer : newer);
   const bool is_sound = stamps[newer].incarnation <= resident.permit().incarnation;
   seen.untaken = is_sound && !is_taken() ? stamps[newer] : Stamp{};
-  // Others pass over a machine whose scan is long, but that scan will end.
-  seen.awaits_store = seen.untaken.known() && (!store_.is_failing() || store_.is_scanning());
+  // Others pass over a machine whose scan is long, but that scan will end. So will the gate's wait.
+  seen.awaits_store =
+      seen.untaken.known() && (!store_.is_failing() || store_.is_scanning() ||
+                               gate_.is_busy({resident.id, seen.untaken.incarnation}));
   MailboxHeader& header = *resident.mailbox.header;
   const bool holds_up = seen.untaken.known() && header.request.load() != resident.permit().request;
   if (holds_up) store_.hurry({resident.id, seen.untaken.incarnation});
@@ -177,6 +184,15 @@ void Publications::poll(bool must_see_all) {
 bool Publications::is_behind() const {
   return std::ranges::any_of(residents_.active(),
                              [](const auto& resident) { return has_news(*resident); });
+}
+
+bool Publications::may_have_untaken(WorkerId subject, Incarnation incarnation) const {
+  const Resident* resident = residents_.find(subject);
+  if (resident == nullptr) return false;
+  const auto is_its = [&](Stamp one) {
+    return one.incarnation == incarnation && one > std::ranges::max(resident->seen.taken);
+  };
+  return std::ranges::any_of(whole_stamps(resident->mailbox.header->state), is_its);
 }
 
 bool Publications::is_any_untaken() const {

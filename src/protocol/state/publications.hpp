@@ -42,6 +42,8 @@ class Publications {
     const Stamp stamp = untaken(subject);
     return gate_.failure({subject, stamp.incarnation}) ? Stamp{} : stamp;
   }
+  // Whether its mailbox may have a version of that incarnation which is neither taken nor given up.
+  [[nodiscard]] bool may_have_untaken(WorkerId subject, Incarnation incarnation) const;
   [[nodiscard]] bool is_any_untaken() const;
   // Whether its mailbox may have a version that the store is about to take.
   [[nodiscard]] bool is_taking(WorkerId subject) const;

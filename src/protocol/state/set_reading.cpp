@@ -14,8 +14,8 @@ void SetReading::note(const FleetRecord& record, MachineId machine, const Stock&
     if (is_member) of_members_.add(sighting);
     if (version.is_available) available_.add(sighting);
     (version.lacks_pages ? damaged_ : undamaged_).add(sighting);
-    if (version.outlives_earlier && version.is_available)
-      outlived_below_ = std::max(outlived_below_, version.stamp.incarnation);
+    if (version.has_synced) synced_.add(sighting);
+    if (version.outlives_earlier) trimmed_in_ = std::max(trimmed_in_, version.stamp.incarnation);
   }
   awaits_scan_ |= is_member && stock.standing == Standing::scanning;
   if (stock.standing < Standing::doubtful || std::erase(unheard_, machine) == 0) return;
@@ -23,6 +23,24 @@ void SetReading::note(const FleetRecord& record, MachineId machine, const Stock&
   open_ += stock.standing == Standing::open ? 1 : 0;
   // What only one of them has was never saved, so it need not be had.
   if (!named_ || !available_.cover(*named_)) named_ = held;
+}
+
+bool SetReading::is_outlived(Incarnation incarnation) const {
+  return incarnation < trimmed_in_ || (synced_.count == kKeptIncarnations &&
+                                       incarnation < synced_.span().back().stamp.incarnation);
+}
+
+// What is no longer the state must not hold the state up. But an older commit of the same
+// incarnation would then pass for its last.
+bool SetReading::can_leave_damage_behind() const {
+  const auto can_be_left = [&](const Sighting& one) {
+    const Incarnation incarnation = one.stamp.incarnation;
+    const Stamp whole = available_.of(incarnation).stamp;
+    return whole >= one.stamp || (incarnation < available_.of(0).stamp.incarnation &&
+                                  (!whole.known() || is_outlived(incarnation)));
+  };
+  return unheard_.empty() && damaged_.count != 0 && available_.cover(undamaged_) &&
+         std::ranges::all_of(damaged_.span(), can_be_left);
 }
 
 void SetReading::note_silence(const FleetRecord& record, MachineId machine) {

@@ -25,7 +25,7 @@ class SetReading {
   // Whether `available` does.
   [[nodiscard]] bool can_be_copied() const {
     return (named_ && available_.cover(*named_)) ||
-           (unheard_.empty() && available_.cover(of_members_)) || is_damage_outlived();
+           (unheard_.empty() && available_.cover(of_members_)) || can_leave_damage_behind();
   }
   // Then no later term existed before the first question, since it takes a seal.
   [[nodiscard]] bool are_all_open() const { return set_.size != 0 && open_ == set_.size; }
@@ -37,17 +37,16 @@ class SetReading {
     const Stamp newest = damaged_.of(0).stamp;
     return unheard_.empty() && newest > available_.of(0).stamp && newest == known_.of(0).stamp;
   }
+  // Whether the set may have dropped that incarnation's last version. What a disk that was away
+  // still has of it may then be an older one, and must not be given.
+  [[nodiscard]] bool is_outlived(Incarnation incarnation) const;
   [[nodiscard]] const Sightings& known() const { return known_; }
   [[nodiscard]] const Sightings& available() const { return available_; }
   // The members that have not told all that their disks hold.
   [[nodiscard]] const std::vector<MachineId>& unheard() const { return unheard_; }
 
  private:
-  // A log that has been written afresh needs none of the pages that earlier ones have lost.
-  [[nodiscard]] bool is_damage_outlived() const {
-    return unheard_.empty() && damaged_.count != 0 &&
-           damaged_.of(0).stamp.incarnation < outlived_below_ && available_.cover(undamaged_);
-  }
+  [[nodiscard]] bool can_leave_damage_behind() const;
 
   CopySet set_;
   std::vector<MachineId> unheard_;
@@ -56,7 +55,8 @@ class SetReading {
   Sightings of_members_;
   Sightings damaged_;
   Sightings undamaged_;
-  Incarnation outlived_below_ = 0;
+  Sightings synced_;
+  Incarnation trimmed_in_ = 0;      // The latest whose head outlives earlier ones.
   std::optional<Sightings> named_;  // What one named member has.
   std::uint8_t open_ = 0;
   bool awaits_scan_ = false;

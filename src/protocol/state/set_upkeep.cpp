@@ -11,7 +11,7 @@ bool is_among(std::span<const MachineId> machines, MachineId machine) {
 
 SetUpkeep::SetUpkeep(Context& context, RecordService& record, Residents& residents,
                      const Store& store, Placement& placement, StateQuestions& questions,
-                     Saving& saving, const Intake& intake)
+                     Saving& saving, const Intake& intake, const LogGate& gate)
     : context_(context),
       tuning_(context.tuning.state),
       record_(record),
@@ -20,6 +20,7 @@ SetUpkeep::SetUpkeep(Context& context, RecordService& record, Residents& residen
       placement_(placement),
       saving_(saving),
       intake_(intake),
+      gate_(gate),
       changes_(context, record, placement, questions, saving,
                std::bind_front(&SetUpkeep::on_end, this)) {}
 

@@ -16,7 +16,8 @@ namespace hearsay {
 class SetUpkeep {
  public:
   SetUpkeep(Context& context, RecordService& record, Residents& residents, const Store& store,
-            Placement& placement, StateQuestions& questions, Saving& saving, const Intake& intake);
+            Placement& placement, StateQuestions& questions, Saving& saving, const Intake& intake,
+            const LogGate& gate);
 
   void follow_record(const RecordNews& news);
   // Has the worker's set looked at in this turn or the next.
@@ -71,6 +72,8 @@ class SetUpkeep {
   [[nodiscard]] Impasse impasse_of(const RecordedWorker& worker,
                                    const Placement::Machines& best) const;
   [[nodiscard]] bool is_sound(const RecordedWorker& worker) const;
+  [[nodiscard]] bool has_only_in_mailbox(const Resident& resident) const;
+  [[nodiscard]] bool has_duties_left(const RecordedMachine& retired) const;
   void review(WorkerId subject);
   void try_others(const RecordedWorker& worker);
   void on_end(WorkerId subject, SetChanges::End how, const SetReading& reading);
@@ -88,6 +91,7 @@ class SetUpkeep {
   Placement& placement_;
   Saving& saving_;
   const Intake& intake_;
+  const LogGate& gate_;
   SetChanges changes_;
   std::map<WorkerId, Care> cares_;
   std::set<WorkerId> scattered_;  // Those of the whole fleet, if this machine may keep strays.

@@ -14,6 +14,26 @@ bool SetUpkeep::is_sound(const RecordedWorker& worker) const {
          });
 }
 
+// A stop of the machine would lose it. A busy writer's newest commit is always on its way.
+bool SetUpkeep::has_only_in_mailbox(const Resident& resident) const {
+  const Stamp untaken = resident.seen.untaken;
+  const Store::Key key{resident.id, untaken.incarnation};
+  return untaken.known() && (resident.permit().phase != Phase::running || gate_.failure(key) ||
+                             gate_.is_held_since(key, context_.now - tuning_.slow_after));
+}
+
+// A retired witness is still waited for, until the others have stored that it is none. Only the
+// next entry shows that. The fleet cannot grow until it has yielded its seat, and a worker that has
+// left it cannot open until it is released.
+bool SetUpkeep::has_duties_left(const RecordedMachine& retired) const {
+  const FleetRecord& record = record_.current();
+  return record.witnesses.contains(retired.id) || retired.may_claim_seat ||
+         (record.seated == record.entry && record.entry != 1) ||
+         std::ranges::any_of(record.workers, [&](const RecordedWorker& worker) {
+           return !worker.retired && record.is_held(worker) && worker.held_by == retired.id;
+         });
+}
+
 // One whose disk fails is heard in its named life, which only an entry could end, and cannot vote.
 Impasse SetUpkeep::lack_of_witnesses() const {
   MachineList awaited = record_.witnesses_in_the_way();
@@ -78,14 +98,10 @@ void SetUpkeep::tell_operator(Impasse impasse) {
 void SetUpkeep::report() {
   std::uint64_t lacking = 0;
   std::uint64_t awaited = scattered_.size() + (record_.is_named() && store_.is_open() ? 0 : 1);
-  // A retired witness is still waited for, until the others have stored that it is none. Only the
-  // next entry shows that. And the fleet cannot grow until it has yielded its seat.
-  const FleetRecord& record = record_.current();
-  if (const RecordedMachine* self = record.machines.find(context_.self);
-      self != nullptr && self->retired &&
-      (record.witnesses.contains(self->id) || self->may_claim_seat ||
-       (record.seated == record.entry && record.entry != 1)))
+  if (const RecordedMachine* self = record_.current().machines.find(context_.self);
+      self != nullptr && self->retired && has_duties_left(*self))
     ++awaited;
+  for (const auto& resident : residents_) lacking += has_only_in_mailbox(*resident) ? 1 : 0;
   bool has_lost = false;
   Impasse impasse;
   if (record_.current().entry == 0)

@@ -31,15 +31,14 @@ Stock::Standing StateAnswers::standing(const StateQuestion& question) const {
 Stock StateAnswers::stock(const StateQuestion& question) const {
   Stock all{record_.life(), standing(question)};
   for (const auto& [key, version] : store_.versions_of(question.subject) | std::views::reverse) {
-    all.versions.push(
-        {.stamp = version.stamp,
-         .synced_event = version.synced().event,
-         .length = version.length,
-         .has_synced = version.synced().known(),
-         .is_available = store_.is_available(version),
-         .is_head = version.kind().is_head,
-         .lacks_pages = version.lacks_pages && version.is_missing(),
-         .outlives_earlier = version.is_live && version.head && version.head->outlives_earlier});
+    all.versions.push({.stamp = version.stamp,
+                       .synced_event = version.synced().event,
+                       .length = version.length,
+                       .has_synced = version.synced().known(),
+                       .is_available = store_.is_available(version),
+                       .is_head = version.kind().is_head,
+                       .lacks_pages = version.lacks_pages && version.is_missing(),
+                       .outlives_earlier = version.head && version.head->outlives_earlier});
   }
   return all;
 }
@@ -65,7 +64,7 @@ std::optional<StateAnswer> StateAnswers::read(Owed& owed) {
   const std::optional<Bytes> bytes =
       needs_bytes ? store_.read({subject, stamp.incarnation}) : Bytes();
   if (!bytes) {
-    if (!store_.is_hung() && !version->is_missing()) return std::nullopt;
+    if (!store_.is_stuck() && !version->is_missing()) return std::nullopt;
     result.newer = std::max(result.newer, stamp);
     return result;
   }

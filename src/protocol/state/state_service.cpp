@@ -23,7 +23,8 @@ StateService::StateService(Context& context, const Routes& routes, RecordService
       intake_(context, record, placement_, store_, logs_.gate, questions_,
               [this] { answers_.wake_askers(); }),
       answers_(context, sessions, record, store_, publications_, intake_),
-      upkeep_(context, record, residents, store_, placement_, questions_, saving_, intake_),
+      upkeep_(context, record, residents, store_, placement_, questions_, saving_, intake_,
+              logs_.gate),
       dropping_(context, record, placement_, store_, saving_, intake_),
       retirements_(context, record, placement_, questions_, store_),
       log_clients_(context, residents, placement_, store_, publications_, lookups_, logs_) {

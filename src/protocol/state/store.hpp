@@ -17,6 +17,7 @@
 #include "protocol/common/context.hpp"
 #include "protocol/record/record_service.hpp"
 #include "protocol/state/copy_job.hpp"
+#include "protocol/state/disk_watch.hpp"
 #include "protocol/state/log_pages.hpp"
 #include "protocol/state/marks.hpp"
 #include "protocol/state/store_room.hpp"
@@ -168,7 +169,8 @@ class Store {
   }
   // Whether another machine could get its bytes now.
   [[nodiscard]] bool is_available(const Version& version) const {
-    return version.cached || (version.is_synced() && !is_hung());
+    return (version.cached || (version.is_synced() && !is_stuck())) &&
+           !(version.head && disk_.is_stuck(DiskWatch::Queue::logs));
   }
   // Whether the bytes of that version are here, or are not needed.
   [[nodiscard]] bool has(WorkerId subject, Stamp stamp) const;
@@ -185,18 +187,16 @@ class Store {
   [[nodiscard]] bool is_open() const { return is_open_; }
   // Whether the file may hold versions that the index lacks.
   [[nodiscard]] bool is_blind() const { return !is_open_ || !unread_.empty(); }
-  [[nodiscard]] bool is_scanning() const { return !is_open_ && !has_failed_ && !is_hung(); }
+  [[nodiscard]] bool is_scanning() const { return !is_open_ && !has_failed_ && !is_stuck(); }
   // Whether the disk refuses, does not answer or is long in the scan, so that nobody should wait.
   [[nodiscard]] bool is_failing() const {
-    return has_failed_ || is_hung() ||
+    return has_failed_ || disk_.is_hung() ||
            (!is_open_ && context_.now - closed_at_ > tuning_.disk_timeout / 2);
   }
   [[nodiscard]] bool is_closing() const { return is_closing_; }
   // Whether this machine should be in any set.
   [[nodiscard]] bool takes_copies() const { return !is_failing() && !is_closing_; }
-  [[nodiscard]] bool is_hung() const {
-    return job_ != Job::none && context_.now - job_began_at_ > tuning_.disk_timeout;
-  }
+  [[nodiscard]] bool is_stuck() const { return disk_.is_stuck(DiskWatch::Queue::copies); }
   [[nodiscard]] bool is_all_synced() const {
     return unsynced_.empty() && job_ != Job::write && !is_blanking_due_;
   }
@@ -215,6 +215,7 @@ class Store {
   // ---- For the keeping of logs.
 
   [[nodiscard]] LogPages& pages() { return pages_; }
+  [[nodiscard]] DiskWatch& disk() { return disk_; }
   // Call at once when pages that heads may name have stopped counting, or begun to.
   void follow_lost_pages();
   void follow_gained_pages();
@@ -294,6 +295,7 @@ class Store {
   const RecordService& record_;
   const StateTuning& tuning_;
   Marks marks_{context_};
+  DiskWatch disk_{context_};
   LogPages pages_{context_.tuning.logs.file_pages};
   std::map<Key, Version> versions_;
   std::set<Key> lacking_pages_;
@@ -338,7 +340,7 @@ class Store {
   // The job under way. The disk's thread uses `job_blocks_` and `job_bytes_` until it ends.
   Job job_ = Job::none;
   Time job_began_at_ = 0;
-  Time hang_counted_at_ = 0;
+  Time count_hang_at_ = 0;
   bool last_job_wrote_ = false;
   BlockList job_blocks_;
   Buffer job_bytes_;

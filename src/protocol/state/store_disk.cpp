@@ -94,6 +94,7 @@ void Store::begin(Job job) {
   }
   job_ = job;
   job_began_at_ = context_.now;
+  disk_.note_step(DiskWatch::Queue::copies);
   last_job_wrote_ = job == Job::write;
   context_.host.work_on_copies({kind, job_blocks_, std::span(job_bytes_.data(), job_bytes_.size()),
                                 static_cast<std::uint32_t>(is_used_.size())});
@@ -101,10 +102,10 @@ void Store::begin(Job job) {
 
 void Store::serve() {
   // A job that never ends would otherwise leave no trace.
-  if (const Time since = std::max(job_began_at_, hang_counted_at_);
-      is_hung() && context_.now - since > 10 * tuning_.disk_timeout) {
-    hang_counted_at_ = context_.now;
+  if (disk_.has_given_out() && context_.now >= count_hang_at_) {
+    count_hang_at_ = context_.now + 10 * tuning_.disk_timeout;
     ++context_.metrics.copy_disk_failures;
+    context_.warn("this disk has not finished a sync or a read of published state for seconds");
   }
   if (job_ != Job::none || context_.failure) return;
   const bool may_try = context_.now >= retry_at_;
@@ -139,6 +140,7 @@ void Store::serve() {
 void Store::on_job_done(const CopyJobEnd& end) {
   HEARSAY_ASSERT(job_ != Job::none);
   ++jobs_done_;
+  disk_.note_end(DiskWatch::Queue::copies);
   const Job job = std::exchange(job_, Job::none);
   if (!end.outcome) {
     on_failure(end);

@@ -41,8 +41,10 @@ struct StateTuning {
   Time straggler_timeout = 300 * kMillisecond;
   // Members or witnesses that are heard, but have not answered by then, count as out of reach.
   Time answer_timeout = 4 * kSecond;
-  // A disk that takes longer over one job is passed over until it has finished.
+  // A disk that takes longer over one sync or read is passed over until it has finished.
   Time disk_timeout = kSecond;
+  // The commits of its own workers have no other way, and hold up their successors for so long.
+  Time disk_patience = 4 * kSecond;
   // How soon a disk that failed is tried again, and a machine that refused a copy is asked again.
   Time disk_retry_gap = 500 * kMillisecond;
   // One version is read back this often, to find damage.

@@ -72,7 +72,7 @@ Result<> LoggedMemory::try_read() {
   if (!access_) access_ = visit_log_room(process_.computer());
   if (!access_) return fail(Errc::empty);
   const Result<std::size_t> ring =
-      claim_ring(*access_, RingClaim::of(column_of(endpoint.public_id()), endpoint.incarnation()));
+      claim_ring(*access_, column_of(endpoint.public_id()), endpoint.incarnation());
   if (!ring) return waiting_if_no_room(ring.error());
   if (!read_) read_.emplace(process_.computer(), endpoint.public_id(), *access_, books_);
   Result<Items> items = read_->poll();

@@ -54,4 +54,4 @@ s/one\.is_live \&\& /(one.is_live || PLANTED("any_head_outlives")) \&\& /
 s/^(    losses_ \+= stamp|  \+\+losses_;)/if (!PLANTED("lost_commit_stays_taken")) &/
 
 # in protocol/state/set_reading.cpp
-s/if \(version\.outlives_earlier/& \&\& !PLANTED("damage_is_never_outlived")/
+s/damaged_\.count != 0/& \&\& !PLANTED("damage_is_never_outlived")/

@@ -406,7 +406,9 @@ void AgentProcess::begin(std::span<const LogJob> jobs) {
   computer_.disk.logs.syncs += jobs[0].kind == LogJob::Kind::write ? 1 : 0;
   log_jobs_.assign(jobs.begin(), jobs.end());
   const Time latency = computer_.disk.next_latency();
-  log_job_due_ = timeline_.now() + (jobs[0].kind == LogJob::Kind::write ? latency : latency / 8);
+  const Time syncs = std::ssize(jobs) * computer_.disk.logs.sync_takes;
+  log_job_due_ =
+      timeline_.now() + (jobs[0].kind == LogJob::Kind::write ? latency + syncs : latency / 8);
 }
 
 std::vector<LogJobEnd> AgentProcess::take_ends() {
@@ -415,6 +417,13 @@ std::vector<LogJobEnd> AgentProcess::take_ends() {
   const Charge call = enter();
   log_job_ends_.clear();
   return ends;
+}
+
+// The syncs that are left tell one step from the next.
+std::uint64_t AgentProcess::steps_done() const {
+  const Time each = computer_.disk.logs.sync_takes;
+  if (each == 0 || timeline_.now() < computer_.disk.hung_until) return 0;
+  return static_cast<std::uint64_t>(std::max<Time>(log_job_due_ - timeline_.now(), 0) / each);
 }
 
 void AgentProcess::queue(SpillJob job) {

@@ -107,6 +107,7 @@ class AgentProcess final : public Host, LogDisk {
   LogJobEnd list_at_start() override { return computer_.disk.perform(LogJob()); }
   void begin(std::span<const LogJob> jobs) override;
   std::vector<LogJobEnd> take_ends() override;
+  [[nodiscard]] std::uint64_t steps_done() const override;
   void queue(SpillJob job);
   bool perform(const SpillJob& job);
   void finish_disk_work(Time now);

@@ -48,6 +48,7 @@ class LogFiles {
   int failing = 0;                      // Likewise.
   int unreadable = 0;                   // While not 0, every read fails, and nothing is harmed.
   std::uint64_t room_pages = 1U << 30;  // For all files together.
+  Time sync_takes = 0;                  // More for each file, one after another.
   std::uint64_t jobs = 0;
   std::uint64_t syncs = 0;  // One for all the writes that are begun together.
   std::uint64_t pages_written = 0;

@@ -1,0 +1,133 @@
+// Commits that wait for a slow disk or a long copy, and that nobody waits for.
+#include "sim/log_clients_fixture.hpp"
+
+namespace hearsay::sim::last_commits_test {
+namespace {
+
+class SlowSyncs : public TroubledAmong<3, 24> {
+ protected:
+  // Those of m0.
+  void SetUp() override {
+    TroubledAmong::SetUp();
+    rig.computers[0].tuning.logs.most_stretch_pages = 64;
+    rig.computers[0].kill_agent();
+    ASSERT_TRUE(rig.computers[0].start_agent());
+    await_serving(0);
+    for (WorkerId worker = 0; worker < 24; worker += 3) {
+      commit_a_record(writers.emplace(worker, writer_on(0, {}, worker)).first->second, worker);
+      ASSERT_TRUE(is_copied_within(worker, 5 * kSecond));
+    }
+  }
+  std::map<WorkerId, Stamp> commit_all() {
+    std::map<WorkerId, Stamp> stamps;
+    for (auto& [worker, writer] : writers) {
+      commit_a_record(writer, worker);
+      stamps[worker] = rig.endpoint(worker).state().published();
+    }
+    return stamps;
+  }
+  void expect_busy_logs_saved() {
+    for (int turn = 0; turn < 20; ++turn, rig.run_for(250 * kMillisecond)) commit_all();
+    const std::map<WorkerId, Stamp> awaited = commit_all();
+    for (int turn = 0; turn < 200; ++turn, rig.run_for(250 * kMillisecond)) commit_all();
+    for (const auto& [worker, stamp] : awaited)
+      EXPECT_TRUE(rig.endpoint(worker).state().is_copied(stamp)) << "w" << worker;
+  }
+  void expect_successors_find(const std::map<WorkerId, Stamp>& last) {
+    for (const auto& [worker, stamp] : last) {
+      ASSERT_TRUE(opens_on(worker, 0, 20 * kSecond));
+      EXPECT_EQ(fetch(0, worker).newer, stamp) << "w" << worker << " lacks its last commit";
+    }
+  }
+  void end_all() {
+    for (const auto& [worker, writer] : writers) rig.workers[worker].reset();
+  }
+
+  std::map<WorkerId, LogWriter> writers;
+};
+
+TEST_F(SlowSyncs, OfManyLogsAreNoHang) {
+  files(0).sync_takes = 200 * kMillisecond;
+  expect_busy_logs_saved();
+  for (std::size_t machine = 0; machine < 3; ++machine)
+    EXPECT_EQ(metrics(machine).copies_refused + metrics(machine).peer_disks_failing, 0);
+}
+
+TEST_F(SlowSyncs, DropNoLastCommitAtARestart) {
+  files(0).sync_takes = 200 * kMillisecond;
+  commit_all();
+  rig.run_for(100 * kMillisecond);
+  const std::map<WorkerId, Stamp> last = commit_all();
+  end_all();
+  expect_successors_find(last);
+}
+
+TEST_F(SlowSyncs, NorDoesAStallOfSeconds) {
+  rig.computers[0].disk.hung_until = rig.timeline.now() + 3 * kSecond;
+  commit_all();
+  rig.run_for(100 * kMillisecond);
+  const std::map<WorkerId, Stamp> last = commit_all();
+  end_all();
+  expect_successors_find(last);
+}
+
+TEST_F(SlowSyncs, NorAFullDiskThatMendsBeforeTheSuccessorsCome) {
+  files(0).full = 1;
+  const std::map<WorkerId, Stamp> last = commit_all();
+  end_all();
+  rig.run_for(10 * kSecond);
+  files(0).full = 0;
+  rig.run_for(2 * kSecond);
+  expect_successors_find(last);
+}
+
+TEST_F(SlowSyncs, ADiskThatStaysHungHoldsUpNoSuccessorAndIsBlamed) {
+  rig.computers[0].disk.hung_until = rig.timeline.now() + 1000 * kSecond;
+  commit_all();
+  rig.run_for(100 * kMillisecond);
+  EXPECT_TRUE(opens_on(0, 0, 10 * kSecond));
+  EXPECT_NE(said.find("gave up the last commit of w0"), std::string::npos) << said;
+}
+
+class LongCopy : public TroubledAmong<7> {
+ protected:
+  // The worker has committed on a machine that has yet to get its log.
+  void SetUp() override {
+    TroubledAmong::SetUp();
+    saved = save(*author(), 200);
+    heir = a_machine_outside(keepers(saved));
+    files(heir).sync_takes = 400 * kMillisecond;
+    rig.workers[0].reset();
+    install(file = with_move(first_file(), 0, heir));
+    ASSERT_TRUE(opens_on(0, heir, 10 * kSecond));
+    LogWriter writer = writer_on(heir, saved.head);
+    commit_a_record(writer);
+    last = {rig.endpoint(0).state().published(), {}, saved.records};
+    last.records.push_back(0);
+  }
+
+  Commit saved;
+  Commit last;
+  std::size_t heir = 0;
+  Fleet file;
+};
+
+TEST_F(LongCopy, MakesItsMachineUnsafeToStop) {
+  rig.run_for(4 * kSecond);
+  EXPECT_FALSE(is_safe_to_stop(heir));
+  EXPECT_TRUE(is_copied_within(0, 60 * kSecond));
+  EXPECT_TRUE(rig.run_until([&] { return is_safe_to_stop(heir); }, 60 * kSecond));
+}
+
+TEST_F(LongCopy, IsHandedOnBeforeARetiredMachineIsSafeToStop) {
+  rig.workers[0].reset();
+  install(with_retirements(file, {heir}, 0));
+  rig.run_for(kSecond);
+  ASSERT_TRUE(rig.run_until([&] { return is_safe_to_stop(heir); }, 120 * kSecond));
+  power_off({heir});
+  EXPECT_TRUE(opens_on(0, 0));
+  expect_read(0, last);
+}
+
+}  // namespace
+}  // namespace hearsay::sim::last_commits_test
