@@ -19,6 +19,8 @@ class DiskWatch {
   void note_step(Queue queue) { since_[static_cast<std::size_t>(queue)] = context_.now; }
   void note_end(Queue queue) { since_[static_cast<std::size_t>(queue)] = kEndOfTime; }
 
+  // `kEndOfTime` if it has no job.
+  [[nodiscard]] Time waiting_since() const { return std::ranges::min(since_); }
   // Whether nothing can be read through that queue for now.
   [[nodiscard]] bool is_stuck(Queue queue) const {
     return since_[static_cast<std::size_t>(queue)] <
@@ -28,7 +30,7 @@ class DiskWatch {
   [[nodiscard]] bool is_hung() const { return is_stuck(Queue::copies) || is_stuck(Queue::logs); }
   // Nor, after so long, should what only this disk can do. The agent's own pause is not the disk's.
   [[nodiscard]] bool has_given_out() const {
-    return std::max(std::ranges::min(since_), context_.awake_since) <
+    return std::max(waiting_since(), context_.awake_since) <
            context_.now - context_.tuning.state.disk_patience;
   }
 

@@ -340,7 +340,8 @@ class Store {
   // The job under way. The disk's thread uses `job_blocks_` and `job_bytes_` until it ends.
   Job job_ = Job::none;
   Time job_began_at_ = 0;
-  Time count_hang_at_ = 0;
+  Time hang_counted_at_ = 0;
+  bool has_told_of_hang_ = false;
   bool last_job_wrote_ = false;
   BlockList job_blocks_;
   Buffer job_bytes_;

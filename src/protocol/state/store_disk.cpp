@@ -102,10 +102,13 @@ void Store::begin(Job job) {
 
 void Store::serve() {
   // A job that never ends would otherwise leave no trace.
-  if (disk_.has_given_out() && context_.now >= count_hang_at_) {
-    count_hang_at_ = context_.now + 10 * tuning_.disk_timeout;
-    ++context_.metrics.copy_disk_failures;
+  if (disk_.has_given_out() && !std::exchange(has_told_of_hang_, true))
     context_.warn("this disk has not finished a sync or a read of published state for seconds");
+  has_told_of_hang_ &= disk_.is_hung();
+  if (std::max(disk_.waiting_since(), hang_counted_at_) <
+      context_.now - 10 * tuning_.disk_timeout) {
+    hang_counted_at_ = context_.now;
+    ++context_.metrics.copy_disk_failures;
   }
   if (job_ != Job::none || context_.failure) return;
   const bool may_try = context_.now >= retry_at_;
