@@ -6,14 +6,14 @@ No native call here waits or gives up the GIL, so any thread, task or greenlet m
 from __future__ import annotations
 
 import asyncio
-from collections import deque
 from collections.abc import AsyncIterator, Callable, Iterator
 from typing import TYPE_CHECKING, Self, TypeVar
 
 from . import _native
-from ._errors import InvalidArgument, TimedOut
+from ._errors import TimedOut
+from ._lines import GreenTicket, Lines, Ticket
 from ._values import Stamp
-from ._waiting import Deadline, pause
+from ._waiting import Deadline, pause, shares_its_thread, turns
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
@@ -25,6 +25,7 @@ T = TypeVar("T")
 # The agent's answers ring no descriptor. Most come within a millisecond.
 FIRST_REST = 0.0001
 LONGEST_REST = 0.02
+NO_TURN_IN_TIME = "the deadline passed while earlier appends waited for room"
 
 
 class Patience:
@@ -69,7 +70,8 @@ class LogStream:
     """The records of one commit, oldest first. Read it with `for` or `async for`.
 
     They are a whole state only once a loop has ended by itself. Each wait may take the timeout that
-    opened it, and then raises TimedOut. A later loop goes on where the last one stopped.
+    opened it, and then raises TimedOut. After any exception, it goes on with the next record or
+    raises again.
     """
 
     stamp: Stamp
@@ -79,7 +81,7 @@ class LogStream:
         self._owner = owner
         self._log = log
         self._timeout = timeout
-        self._records: deque[bytes] = deque()
+        self._turn_is_over = turns()
 
     def _find(self) -> Self:
         self.stamp = _native.log_stamp(self._owner._handle, self._log)
@@ -99,28 +101,15 @@ class LogStream:
             self.close()
             raise
 
-    def _read_more(self) -> bool:
-        # Straight into the queue, so that no signal handler's exception can come between and lose
-        # records.
-        return _native.read_records(self._owner._handle, self._log, self._records.append)
-
     def __iter__(self) -> Iterator[bytes]:
-        records = self._records
-        while len(records) != 0 or wait(self._read_more, self._timeout):
-            while records:
-                yield records.popleft()
+        return Records(self)
 
-    async def __aiter__(self) -> AsyncIterator[bytes]:
-        records = self._records
-        while len(records) != 0 or await wait_in_task(self._read_more, self._timeout):
-            while records:
-                yield records.popleft()
-            await asyncio.sleep(0)
+    def __aiter__(self) -> AsyncIterator[bytes]:
+        return AsyncRecords(self)
 
     def close(self) -> None:
         """A worker or an observer has at most eight open. Dropping it does the same."""
         self._log = None
-        self._records.clear()
 
     def __enter__(self) -> Self:
         return self
@@ -129,7 +118,68 @@ class LogStream:
         self.close()
 
 
+class Records:
+    """Not a generator, which any exception would end for good, as if the log were over.
+
+    Nothing is called once a step has its record: a signal handler might raise, and drop it.
+    """
+
+    def __init__(self, stream: LogStream) -> None:
+        self._stream = stream
+
+    def __iter__(self) -> Records:
+        return self
+
+    def __next__(self) -> bytes:
+        stream, patience = self._stream, None
+        while True:
+            try:
+                record = _native.next_record[stream._owner._handle, stream._log]
+            except TimedOut:
+                patience = patience or Patience(stream._timeout)
+                if (rest := patience.rest()) is None:
+                    raise
+            else:
+                if record is None:
+                    raise StopIteration
+                return record
+            pause(rest)
+
+
+class AsyncRecords:
+    def __init__(self, stream: LogStream) -> None:
+        self._stream = stream
+
+    def __aiter__(self) -> AsyncRecords:
+        return self
+
+    async def __anext__(self) -> bytes:
+        stream, patience = self._stream, None
+        if next(stream._turn_is_over):
+            await asyncio.sleep(0)
+        while True:
+            try:
+                record = _native.next_record[stream._owner._handle, stream._log]
+            except TimedOut:
+                patience = patience or Patience(stream._timeout)
+                if (rest := patience.rest()) is None:
+                    raise
+            else:
+                if record is None:
+                    raise StopAsyncIteration
+                return record
+            await asyncio.sleep(rest)
+
+
 class BaseStateLog(LogStream):
+    def __init__(self, owner: Queries, log: object, timeout: float | None) -> None:
+        super().__init__(owner, log, timeout)
+        # A row's later record must not pass an earlier one that waits for room.
+        self._lines = Lines()
+
+    def _append_now(self, record: ReadableBuffer) -> None:
+        _native.append_record(self._owner._handle, self._log, record)
+
     def commit(self) -> Stamp:
         """Makes all that has been appended one version, for `wait_for_copies`. It never waits."""
         return _native.commit_log(self._owner._handle, self._log)
@@ -141,8 +191,6 @@ class BaseStateLog(LogStream):
 
     def begin_rewrite(self) -> None:
         """Append the whole state again after this. Other appends and commits may come between."""
-        if self._records:
-            raise InvalidArgument("read the log to its end before you rewrite it")
         _native.begin_rewrite(self._owner._handle, self._log)
 
     def end_rewrite(self) -> None:
@@ -157,23 +205,42 @@ class StateLog(BaseStateLog):
     """
 
     def append(self, record: ReadableBuffer, timeout: float | None = None) -> None:
-        """Waits for room if the disk is behind. Raises TooLarge or TimedOut."""
-        try:
-            return _native.append_record(self._owner._handle, self._log, record)
-        except TimedOut:
-            pass
-        wait(lambda: _native.append_record(self._owner._handle, self._log, record), timeout)
+        """Waits for room if the disk is behind. Raises TooLarge or TimedOut.
+
+        Greenlets' appends keep the order in which they began. Threads must order their own.
+        """
+        if not self._lines:
+            try:
+                return _native.append_record(self._owner._handle, self._log, record)
+            except TimedOut:
+                pass
+        if not shares_its_thread():
+            return wait(lambda: self._append_now(record), timeout)
+        deadline = Deadline(timeout)
+        with GreenTicket(self._lines, ["room"]) as ticket:
+            ticket.await_lead(deadline.left())
+            if not ticket.leads_any():
+                raise TimedOut(NO_TURN_IN_TIME)
+            wait(lambda: self._append_now(record), deadline.left())
 
 
 class AsyncStateLog(BaseStateLog):
     """`StateLog`, for an `AsyncWorker`."""
 
     async def append(self, record: ReadableBuffer, timeout: float | None = None) -> None:
-        """Waits for room if the disk is behind. Raises TooLarge or TimedOut."""
-        try:
-            return _native.append_record(self._owner._handle, self._log, record)
-        except TimedOut:
-            pass
-        await wait_in_task(
-            lambda: _native.append_record(self._owner._handle, self._log, record), timeout
-        )
+        """Waits for room if the disk is behind. Raises TooLarge or TimedOut.
+
+        Appends that overlap keep the order in which they began. A cancelled one appends nothing.
+        """
+        if not self._lines:
+            try:
+                return _native.append_record(self._owner._handle, self._log, record)
+            except TimedOut:
+                pass
+        deadline = Deadline(timeout)
+        with Ticket(self._lines, ["room"]) as ticket:
+            while not ticket.leads_any():
+                if deadline.left() <= 0:
+                    raise TimedOut(NO_TURN_IN_TIME)
+                await ticket.moves_up(deadline.left())
+            await wait_in_task(lambda: self._append_now(record), deadline.left())
