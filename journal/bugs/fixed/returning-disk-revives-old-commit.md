@@ -18,6 +18,8 @@ A rewrite drops earlier incarnations' versions only where it comes straight from
 
 The evidence of a drop was there all along: the trimmed head stays until four later incarnations, or a later trim, have outlived it too. Every machine now tells of such a head, and a lookup that sees one gives nothing for an earlier incarnation (`SetReading::is_outlived`). The same holds once it sees four later incarnations, so a returning home gives no stale fifth one.
 
+After a recovery, and until the worker has saved again, the trimmed head may be of a lost stay that dropped nothing. The earlier version is then given as unsure. At first it was hidden then too, which `Recoveries.AsLogs` caught.
+
 | Option | Verdict |
 |---|---|
 | A head names the first incarnation that it has not outlived | A new format, which a published successor could not carry on |

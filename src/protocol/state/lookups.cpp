@@ -196,8 +196,15 @@ void Lookups::finish(Lookup& lookup, Impasse impasse) {
   const Round& round = lookup.round;
   Found found = lookup.found;
   note_seen(lookup.subject, std::max({found.stamp, found.last, found.newer}));
-  if (lookup.incarnation != 0 && round.reading.is_outlived(lookup.incarnation))
-    found = {.stamp = {}, .newer = {}, .last = found.last};
+  // Until the worker has saved since a recovery, the later versions may be of a stay that was lost.
+  const RecordedWorker* worker = record_.current().workers.find(lookup.subject);
+  const bool is_one_history =
+      worker == nullptr ||
+      worker->written_after >= short_count_of_recoveries(record_.current().entry);
+  if (lookup.incarnation != 0 && round.reading.is_outlived(lookup.incarnation)) {
+    if (is_one_history) found = {.stamp = {}, .newer = {}, .last = found.last};
+    if (found.stamp.known() && !impasse) impasse = {StateObstacle::set_out_of_reach};
+  }
   if (found.newer <= found.stamp ||
       context_.view.is_bygone(lookup.subject, found.newer.incarnation))
     found.newer = {};
@@ -218,7 +225,7 @@ void Lookups::finish(Lookup& lookup, Impasse impasse) {
   std::ranges::for_each(round.reading.set().members(), add_copy);
   std::ranges::for_each(round.synced.span(), add_copy, &Synced::machine);
   for (const Sighting& one : round.reading.known().span()) {
-    if (!round.reading.is_outlived(one.stamp.incarnation))
+    if (!is_one_history || !round.reading.is_outlived(one.stamp.incarnation))
       found.incarnations.add(one.stamp.incarnation);
   }
   const std::uint64_t number = lookup.number;
