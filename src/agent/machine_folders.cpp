@@ -75,13 +75,32 @@ Result<> reclaim_copies(const std::filesystem::path& state, std::uint64_t fleet_
   return {};
 }
 
+// Where the run folder's last agent of this fleet kept its state. An agent of level 8 left only its
+// `setup`, in which a link may lead elsewhere by now.
+std::optional<std::filesystem::path> last_state_folder(const os::RunFolder& run, const Fleet& fleet,
+                                                       const MachineEntry& machine) {
+  if (!os::check_own_folder(run.path)) return std::nullopt;
+  const auto setup = load_fleet(run.setup());
+  if (setup && setup->id != fleet.id) return std::nullopt;
+  if (const auto noted = read_config(run.state_folder_note(), Readers::anyone)) return *noted;
+  return setup ? std::optional(setup->state_dir_of(machine)) : std::nullopt;
+}
+
+// If the run folder is too full for it, the next agent goes by `setup`.
+void note_state_folder(const MachinePaths& paths) {
+  std::error_code error;
+  const std::filesystem::path note = paths.run.state_folder_note();
+  const std::filesystem::path real = canonical(paths.state, error);
+  if (error || !write_config(note, real.native(), Readers::owner, Outlasts::process))
+    unlink(note.c_str());
+}
+
 // A copy of the fleet file in another folder would make the machine start on an empty disk.
 Result<> check_last_state_folder(const Fleet& fleet, const MachineEntry& machine) {
   const MachinePaths paths = MachinePaths::of(fleet, machine);
-  const auto last =
-      os::check_own_folder(paths.run.path).and_then([&] { return load_fleet(paths.run.setup()); });
-  if (!last || last->id != fleet.id) return {};
-  const std::filesystem::path state = last->state_dir_of(machine);
+  const auto last = last_state_folder(paths.run, fleet, machine);
+  if (!last) return {};
+  const std::filesystem::path& state = *last;
   std::error_code ignored;
   if (!exists(state / kRecordName, ignored) || equivalent(state, paths.state, ignored)) return {};
   return fail(paths.refuse_state_folder("the last agent's is " + state.native()));
@@ -108,6 +127,7 @@ Result<MachineFolders> MachineFolders::take(const Fleet& fleet, const MachineEnt
   if (!run_lock) return fail(run_lock.error());
   auto bell = os::Bell::open(paths.run.agent_bell());
   if (!bell) return fail(bell.error());
+  note_state_folder(paths);
   // The temporary files of stores that were cut short.
   os::remove_entries(paths.state, [](const std::filesystem::path& file) {
     return (file.stem() == kRecordName || file.stem() == RecordDisk::kName ||

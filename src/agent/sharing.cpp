@@ -58,8 +58,9 @@ Result<> Sharing::allow(const std::filesystem::path& path, const Rights& rights)
 }
 
 Result<> Sharing::apply(const os::RunFolder& folder, const std::filesystem::path& file) const {
-  // Whoever can read a file can lock it, and so keep the next agent from starting.
-  if (file == folder.agent_lock() || file == folder.standby_lock())
+  // Whoever can lock or write one of these can keep the next agent from starting.
+  if (file == folder.agent_lock() || file == folder.standby_lock() ||
+      file == folder.state_folder_note())
     return allow(file, {"rw-", "---", "---"});
   if (file == folder.view() || file == folder.setup() ||
       file.extension() == os::RunFolder::kNamesExtension)

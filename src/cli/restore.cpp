@@ -27,6 +27,7 @@ constexpr Duration kLookAgainAfter = std::chrono::milliseconds(100);
 
 struct Options : ViewOptions {
   SavedInput saved;
+  bool replace = false;
   std::optional<Duration> timeout = kStateTimeout;
 };
 
@@ -53,7 +54,7 @@ Order compare(const SavedState& saved, Stamp current, const Options& options) {
   if (is_same_stay && saved.names_worker) return Order::later;
   if (era > era_of(saved.stamp.incarnation) && start_of_era(era) > saved.taken_at)
     return Order::unsure;
-  return options.saved.unchecked ? Order::later : Order::seems_later;
+  return options.replace ? Order::later : Order::seems_later;
 }
 
 // Nothing if the saved state is the newest that exists.
@@ -81,7 +82,7 @@ std::optional<Restoration> reason_to_leave(const Fleet& fleet, const SavedState&
     return Restoration{
         "failed", current.stamp,
         fmt::format("its version has a lower stamp, but may be the newer one; {} replaces it",
-                    order == Order::unsure ? "`hearsay publish`" : "--unchecked"),
+                    order == Order::unsure ? "`hearsay publish`" : "--replace"),
         Exit::no_view};
   }
   return Restoration{
@@ -370,6 +371,8 @@ void add_restore(CLI::App& app) {
       ->required();
   command.add_flag("--unchecked", options.saved.unchecked,
                    "Take what is there, even if some states may be missing or old");
+  command.add_flag("--replace", options.replace,
+                   "Replace a version with a lower stamp, even if it may be the newer one");
   add_duration_option(command, "--timeout", options.timeout,
                       "The longest wait for each step; by default 10s");
   add_view_options(command, options);

@@ -42,6 +42,8 @@ struct RunFolder {
   // Likewise by `hearsay leave`, for as long as the machine is to leave.
   [[nodiscard]] std::filesystem::path leave_order() const { return path / "leave"; }
   [[nodiscard]] std::filesystem::path boot() const { return path / "boot"; }
+  // The real path of the last agent's state folder.
+  [[nodiscard]] std::filesystem::path state_folder_note() const { return path / "kept-in"; }
   [[nodiscard]] std::filesystem::path agent_lock() const { return path / "agent.lock"; }
   [[nodiscard]] std::filesystem::path standby_lock() const { return path / "standby.lock"; }
   [[nodiscard]] std::filesystem::path agent_bell() const { return path / "agent.bell"; }

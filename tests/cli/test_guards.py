@@ -48,6 +48,22 @@ def test_a_copy_of_the_fleet_file_elsewhere_starts_no_agent_on_an_empty_disk(she
     assert shell.until("log read w1") == "precious\n"
 
 
+def test_nor_does_a_link_that_now_leads_to_a_copy(shell):
+    shell.run("init --machines 1")
+    link = shell.folder / "current"
+    link.symlink_to(shell.folder)
+    shell.agents["m0"] = shell.start("agent -f current/fleet.toml")
+    shell.run("log append --as w1 precious")
+    shell.agents["m0"].terminate()
+    shell.agents["m0"].finish()
+    (shell.folder / "next").mkdir()
+    for name in ("fleet.toml", "fleet.key"):
+        shutil.copy(shell.folder / name, shell.folder / "next")
+    link.unlink()
+    link.symlink_to(shell.folder / "next")
+    assert "the last agent's is" in shell.run("agent -f current/fleet.toml", 3)
+
+
 def test_a_standby_outlasts_a_file_that_is_written_in_place(shell):
     shell.boot("--machines 1")
     standby, file = stand_by(shell), shell.folder / "fleet.toml"
@@ -94,6 +110,7 @@ def test_a_backup_from_a_lost_stay_replaces_nothing_that_was_saved_since(shell):
     shell.until("publish --as w0 --replace newest")
     shell.run("fleet move worker w0 --to m2")
     eventually(lambda: "may be the newer one" in shell.run("restore saved.jsonl -m m2", 4))
+    assert "may be the newer one" in shell.run("restore saved.jsonl -m m2 --unchecked", 4)
     assert shell.until("fetch w0") == "newest"
 
 

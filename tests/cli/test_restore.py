@@ -30,7 +30,7 @@ def restore(shell, line, code=0):
 
 
 def assert_no_flag_restores(shell, result="failed"):
-    for flag in ["", " --unchecked"]:
+    for flag in ["", " --unchecked", " --unchecked --replace"]:
         assert restore(shell, "saved.jsonl" + flag, 4 * (result == "failed")) == {"w0": result}
 
 
@@ -73,11 +73,12 @@ def test_a_version_that_is_older_by_its_stamp_is_replaced(shell):
     # Such a line, as versions before 0.4 wrote, does not show whose stamp that is.
     assert restore(shell, "saved", 4) == {"w0": "failed", "w1": "failed"}
     assert fetch(shell, "w0") == b"old"
-    assert restore(shell, "saved --unchecked") == {"w0": "restored"}
+    assert restore(shell, "saved --unchecked", 4) == {"w0": "failed"}
+    assert restore(shell, "saved --unchecked --replace") == {"w0": "restored"}
     assert fetch(shell, "w0") == b"new"
     line["stamp"]["incarnation"] = str(1 << 60)
     (shell.folder / "foreign").write_text(json.dumps(line))
-    assert restore(shell, "foreign --unchecked") == {"w0": "kept"}
+    assert restore(shell, "foreign --unchecked --replace") == {"w0": "kept"}
 
 
 def stop_and_wipe(shell):
@@ -363,7 +364,7 @@ def test_a_stamp_from_before_the_fleet_file_was_made_afresh_replaces_nothing(
     eventually(lambda: "w0" in shell.run("status -m m1", None))
     assert restore(shell, "saved.jsonl", 4 * same_id) == {"w0": "failed" if same_id else "kept"}
     if same_id and not days_ahead:
-        assert restore(shell, "saved.jsonl --unchecked", 4) == {"w0": "failed"}
+        assert restore(shell, "saved.jsonl --unchecked --replace", 4) == {"w0": "failed"}
     assert fetch(shell, "w0") == b"a month of work"
 
 
@@ -394,11 +395,11 @@ def test_a_fleet_file_that_lacks_a_move_keeps_no_older_version_in_silence(shell)
     assert_no_flag_restores(shell)
     assert b"may be newer" in shell.last.stdout
     assert fetch(shell, "w0") == b"monday"
-    restore(shell, "saved.jsonl --unchecked", 4)
+    restore(shell, "saved.jsonl --unchecked --replace", 4)
     raise_moves_as_advised(shell)
     # Any move would have done as much, and "monday" may have been saved since the backup.
     assert restore(shell, "saved.jsonl", 4) == {"w0": "failed"}
-    assert restore(shell, "saved.jsonl --unchecked") == {"w0": "restored"}
+    assert restore(shell, "saved.jsonl --replace") == {"w0": "restored"}
     assert fetch(shell, "w0") == b"friday"
 
 
@@ -498,10 +499,10 @@ def test_a_backup_replaces_an_older_version_whichever_machine_booted_first(
         assert restore(shell, "saved.jsonl", 4) == {"w0": "failed"}
         assert fetch(shell, "w0") == b"old"
     if days_ahead:
-        assert restore(shell, "saved.jsonl --unchecked", 4) == {"w0": "failed"}
+        assert restore(shell, "saved.jsonl --unchecked --replace", 4) == {"w0": "failed"}
         assert fetch(shell, "w0") == b"old"
     else:
-        assert restore(shell, "saved.jsonl" + " --unchecked" * moves) == {"w0": "restored"}
+        assert restore(shell, "saved.jsonl" + " --replace" * moves) == {"w0": "restored"}
         assert fetch(shell, "w0") == b"new"
 
 
@@ -521,11 +522,12 @@ def test_lines_with_no_time_go_by_that_of_their_file(shell):
     saved.write_text(json.dumps(line))
     os.utime(saved, (0, time.time() - 3600))
     assert restore(shell, "saved", 4) == {"w0": "failed"}
-    assert b"--unchecked" not in shell.last.stdout
-    assert restore(shell, "saved --unchecked", 4) == {"w0": "failed"}
+    assert b"--replace" not in shell.last.stdout
+    assert restore(shell, "saved --unchecked --replace", 4) == {"w0": "failed"}
     saved.touch()
     assert restore(shell, "saved", 4) == {"w0": "failed"}
-    assert restore(shell, "saved --unchecked") == {"w0": "restored"}
+    assert restore(shell, "saved --unchecked", 4) == {"w0": "failed"}
+    assert restore(shell, "saved --unchecked --replace") == {"w0": "restored"}
     assert fetch(shell, "w0") == b"new"
 
 

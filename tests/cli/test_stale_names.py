@@ -97,7 +97,7 @@ def test_a_backup_replaces_nothing_of_a_later_worker_of_that_name(shell):
     work(shell, "m0", "a", "retire")
     work(shell, "m0", "a", "save=newer")
     assert restore(shell, "saved.jsonl") == {"a": "kept"}
-    assert restore(shell, "saved.jsonl --unchecked") == {"a": "kept"}
+    assert restore(shell, "saved.jsonl --unchecked --replace") == {"a": "kept"}
     assert shell.until("fetch a") == "newer"
 
 
@@ -127,7 +127,7 @@ def test_a_worker_that_has_retired_since_is_named_and_the_rest_is_restored(shell
     back_up(shell)
     work(shell, "m0", "a", "retire")
     assert restore(shell, "saved.jsonl", 4) == {"w0": "kept", "a": "failed"}
-    assert restore(shell, "saved.jsonl --unchecked") == {"w0": "kept"}
+    assert restore(shell, "saved.jsonl --unchecked --replace") == {"w0": "kept"}
     work(shell, "m0", "a")
     assert restore(shell, "saved.jsonl") == {"w0": "kept", "a": "restored"}
     lines = (shell.folder / "saved.jsonl").read_text()
@@ -450,7 +450,7 @@ def test_an_id_of_another_lineage_does_not_show_whose_a_backup_is(shell):
     work(shell, "m0", "a")
     assert restore(shell, "saved.jsonl") == {"a": "restored"}
     work(shell, "m0", "a", "save=newer")
-    assert restore(shell, "saved.jsonl --unchecked") == {"a": "kept"}
+    assert restore(shell, "saved.jsonl --unchecked --replace") == {"a": "kept"}
     assert shell.until("fetch a") == "newer"
 
 

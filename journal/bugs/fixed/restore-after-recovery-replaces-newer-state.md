@@ -5,7 +5,7 @@
 - Found by: an independent tester (a model)
 - Promises: W3, promise 8
 - Test: `test_a_backup_from_a_lost_stay_replaces_nothing_that_was_saved_since`
-- Cost: A moved worker's older version is replaced only with `--unchecked`
+- Cost: A moved worker's older version is replaced only with `--replace`
 
 ## How it showed
 
@@ -17,6 +17,6 @@ A higher stamp counted as later unless the fleet's version had a later era. But 
 
 ## Fix
 
-The stamps of a worker that has moved show their order only within one incarnation. Otherwise `restore` fails, and names `--unchecked`.
+The stamps of a worker that has moved show their order only within one incarnation. Otherwise `restore` fails, and names `--replace`. At first `--unchecked` did that, [which was a bug](unchecked-for-damage-replaces-newer-state.md).
 
 Putting the lineage in each line was considered. But a fleet has a lower stamp than its backup only after a loss, so the lineage would rarely be the same, and disks can be rolled back within one.
