@@ -32,3 +32,7 @@ No timer shows in its counters. The new agent had the record in its second readi
 The benchmark now also gives the median and the 90th percentile, which that run lacked.
 
 An agent that keeps losing touch now never takes over, and says that it cannot tell yet.
+
+## Undone
+
+The second was too short: [a restart of an agent passed for its machine's death](bugs/fixed/take-over-counts-after-one-second.md). A take-over now waits the five seconds that the manual always gave. Being in touch is still how they are counted.

@@ -35,6 +35,7 @@ struct Options {
   bool optional = false;
   std::string group;
   bool force = false;
+  bool loses_state = false;
   bool json = false;
   std::size_t ids_to_skip = 0;  // Those that join by themselves take the lowest ids.
 };
@@ -326,7 +327,9 @@ std::string write_off(Fleet& fleet, const Options& options) {
   const MachineEntry* machine = fleet.machine(options.machine);
   if (machine == nullptr || !machine->retired)
     throw Failure(Exit::usage, "there is no retired machine named " + quote(options.machine));
+  if (!options.loses_state) check_keeps_no_last_copy(options.fleet, machine->name);
   editable(fleet.machines, *machine).written_off = true;
+  editable(fleet.machines, *machine).loses_state |= options.loses_state;
   return fmt::format("Wrote off {}. Its disk now counts as lost.", machine->name);
 }
 
@@ -518,8 +521,10 @@ void add_fleet(CLI::App& app) {
   for_machine(add_command(retire, "witness", "Keep a machine, but not as a witness",
                           edit<set_witness<false>>));
 
-  for_machine(add_command(fleet, "write-off", "Give up the published state on a retired machine",
-                          edit<write_off>));
+  const auto lost = for_machine(add_command(
+      fleet, "write-off", "Give up the published state on a retired machine", edit<write_off>));
+  lost.app.add_flag("--lose-state", lost.options.loses_state,
+                    "Even if it may have a worker's last copy, so that fetches then find none");
 
   CLI::App& move = add_verb(fleet, "move", "Move workers, or change a machine's address");
   const auto moved = for_workers(

@@ -199,7 +199,8 @@ Exit recover(const ViewOptions& options) {
   // Witnesses that have only just died are heard for a moment, and an agent that has only just
   // started hears none.
   const auto is_unsound = [](const Status& status) { return !is_record_sound(status); };
-  if (!comes_to(*agent, 3s, is_unsound) || comes_to(*agent, 3s, is_record_sound))
+  if ((!comes_to(*agent, 3s, is_unsound) || comes_to(*agent, 3s, is_record_sound)) &&
+      !apply(names.agent().view, {.wish = ApplicationForm::Wish::may_recover}))
     throw Failure(Exit::no, "there is nothing to recover: most of the witnesses are heard");
   const std::uint64_t before = agent->status().metric("record_entry");
   if (before == 0 && agent->status().machines.size() >= kSetSize)
@@ -285,6 +286,21 @@ std::optional<RunningFleet> running_fleet(const std::string& file) {
     if (running.has_record) machine.witness = is_marked;
   }
   return running;
+}
+
+// An agent that cannot say now holds the write-off back later, and logs why.
+void check_keeps_no_last_copy(const std::string& file, const std::string& machine) {
+  const Result<> ruling =
+      Finder::at(file)
+          .and_then([](const Finder& found) { return found.agent(""); })
+          .and_then([&](const LocalAgent& agent) {
+            return apply(agent.view, {.wish = ApplicationForm::Wish::may_write_off,
+                                      .group = FixedText<64>(machine)});
+          });
+  if (ruling || ruling.error().code != Errc::bad_config) return;
+  throw Failure(Exit::no, ruling.error().detail +
+                              ": start that machine, or give --lose-state, after which fetches "
+                              "may find none");
 }
 
 Fleet brought_up_to_date(Fleet file, const RunningFleet& running) {

@@ -7,6 +7,9 @@
 namespace hearsay::cli {
 
 // Adds `show`, `finalize` and `recover`.
+// Throws if this host's agent says that a write-off of that machine may lose saved state.
+void check_keeps_no_last_copy(const std::string& file, const std::string& machine);
+
 void add_record_commands(CLI::App& fleet);
 
 struct RunningFleet {

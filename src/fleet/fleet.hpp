@@ -59,6 +59,7 @@ struct MachineEntry {
   bool witness = false;  // If the file marks none, loading chooses them.
   bool retired = false;
   bool written_off = false;  // It is retired, and nobody is to wait for what its disk had.
+  bool loses_state = false;  // Only in a file: it is written off even if it has a last copy.
   bool short_lived = false;  // It may go with no warning, and together with others.
   std::uint32_t edits = 0;   // Of two copies of the file, the one with more has the later fields.
   bool joined = false;   // By itself. It may then be removed if it stays away, and its id reused.

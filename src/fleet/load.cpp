@@ -218,7 +218,7 @@ std::uint32_t read_lineage(const Section& entry) {
 MachineEntry read_machine(const Section& entry) {
   static constexpr auto kKeys = std::to_array<std::string_view>(
       {"id", "address", "listen", "metrics", "zone", "witness", "retired", "written_off",
-       "short_lived", "removed", "edits", "joined", "lineage", "reuses"});
+       "loses_state", "short_lived", "removed", "edits", "joined", "lineage", "reuses"});
   entry.allow_only(kKeys);
   MachineEntry machine{.id = entry.number<MachineId>("id", kMaxMachines - 1),
                        .lineage = read_lineage(entry),
@@ -226,6 +226,7 @@ MachineEntry read_machine(const Section& entry) {
                        .witness = entry.flag("witness"),
                        .retired = entry.flag("retired"),
                        .written_off = entry.flag("written_off"),
+                       .loses_state = entry.flag("loses_state"),
                        .short_lived = entry.flag("short_lived"),
                        .edits = entry.count("edits", INT32_MAX),
                        .joined = entry.flag("joined"),
@@ -249,6 +250,8 @@ MachineEntry read_machine(const Section& entry) {
   if (machine.removed && !machine.retired) entry.refuse("only a retired machine can be removed");
   if (machine.written_off && !machine.retired)
     entry.refuse("only a retired machine can be written off");
+  if (machine.loses_state && !machine.written_off)
+    entry.refuse_key("loses_state", "it needs written_off = true");
   return machine;
 }
 

@@ -45,6 +45,7 @@ std::string format_entry(const Fleet& /*fleet*/, const MachineEntry& machine) {
   if (machine.retired) line += ", retired = true";
   if (machine.short_lived) line += ", short_lived = true";
   if (machine.written_off) line += ", written_off = true";
+  if (machine.loses_state) line += ", loses_state = true";
   if (machine.removed) line += ", removed = true";
   if (machine.edits != 0) line += ", edits = " + std::to_string(machine.edits);
   return line + format_origin(machine) + " }";

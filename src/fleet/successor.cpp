@@ -75,6 +75,7 @@ MachineEntry later_of(const MachineEntry& in_force, const MachineEntry& listed) 
   if (listed.edits == in_force.edits && !in_force.retired) later.take_addresses_of(listed);
   later.retired |= listed.retired;
   later.written_off |= listed.written_off;
+  later.loses_state = listed.loses_state && !in_force.written_off;
   later.witness &= !later.retired;
   later.removed = in_force.removed;
   later.joined = in_force.joined;

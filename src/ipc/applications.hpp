@@ -38,9 +38,12 @@ struct ApplicationForm {
     discard,
     hand_back,  // `group` has the name of its old machine.
     recognise,  // Only asks whether it was `worker` in the lineage that `incarnation` has.
-    expect_absence
+    expect_absence,
+    // These two change nothing, and are refused with `bad_config` if the answer is no.
+    may_write_off,  // The machine that `group` names, with no loss of a last copy.
+    may_recover     // Though the witnesses are heard.
   };
-  static constexpr Wish kLastWish = Wish::expect_absence;
+  static constexpr Wish kLastWish = Wish::may_recover;
   static constexpr std::uint64_t kByName = ~std::uint64_t{0};
 
   Wish wish = Wish::join;

@@ -159,7 +159,7 @@ def test_only_a_recovery_gives_up_most_of_the_witnesses(shell, are_replaced):
             start(shell, machine)
         else:
             shell.run(f"fleet retire machine {machine} --with-workers -f m0.toml")
-            shell.run(f"fleet write-off {machine} -f m0.toml")
+            shell.run(f"fleet write-off {machine} --lose-state -f m0.toml")
     assert "not yet in force" in shell.run("fleet add worker late --on m1 -f m0.toml")
     shell.agents["m0"].wait_for("hearsay fleet recover")
     shell.run("fleet show -m m0", 4)

@@ -120,6 +120,20 @@ TEST_F(RecordFormat, AFileOfLevel8HasLineagesAndAFormatThatLevel7Refuses) {
   EXPECT_EQ(record.workers.find(9)->lineage, kLineage);
 }
 
+TEST_F(RecordFormat, AFileOfLevel9HasSeamsAndAFormatThatLevel8Refuses) {
+  for (const RecordChange& change : std::vector<RecordChange>{
+           DeclareLevel{0, 9, 4}, DeclareLevel{1, 9, 4}, RaiseLevel{9}, MarkSeam(),
+           AddWorker{{.joined = true, .name = "k"}, true}, AbandonStay{0, 0}})
+    entries[3].proposals.push_back({.change = change});
+  EXPECT_EQ(encode(decode_entry(encode(entries[3])).value()), encode(entries[3]));
+  write_file(4);
+  EXPECT_EQ(Reader(stored.bytes().subspan(8)).fixed<std::uint32_t>(), 4U);
+  const FleetRecord record = load(stored.bytes()).value().record;
+  EXPECT_EQ(record.seams, (std::vector<Seam>{{4, entries[3].mark}}));
+  EXPECT_TRUE(record.workers.find("k")->is_awaited);
+  EXPECT_EQ(decode_record(encode(record)), record);
+}
+
 TEST_F(RecordFormat, ALaterFormatAndAnotherFleetAreToldApart) {
   EXPECT_EQ(load_record_file(stored.bytes(), 1).error().code, Errc::io);
   stored.patch(8, kNewestFileFormat + 1);

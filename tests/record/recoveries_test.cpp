@@ -420,7 +420,8 @@ class Refounding : public StaleRecovery {
 
 TEST_F(Refounding, ADiskThatCouldBuryALaterSaveStaysOut) {
   EXPECT_FALSE(is_followed(true, true));
-  EXPECT_EQ(fleet[5].keeper->endangered_worker(), "w0");
+  EXPECT_NE(fleet[5].keeper->conflict().value_or(Error()).detail.find("state of w0 "),
+            std::string::npos);
 }
 
 TEST_F(Refounding, ADiskComesBackIfItsWorkerHadNotMoved) { EXPECT_TRUE(is_followed(false, true)); }

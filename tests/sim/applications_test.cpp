@@ -1,11 +1,22 @@
 // An application changes only the worker that it means, and evicts none that is heard.
 #include "base/error.hpp"
 #include "sim/joined_fixture.hpp"
+#include "sim/log_fixture.hpp"
 
 namespace hearsay::sim::applications_test {
 namespace {
 
-using Applications = JoinedAmong<7>;
+class Applications : public JoinedAmong<7> {
+ protected:
+  // For a little over the five seconds that it takes, and only while it may yet succeed.
+  Result<> take_over_patiently(std::size_t machine, std::string_view name) {
+    for (const Time end = rig.timeline.now() + 5500 * kMillisecond;; rig.run_for(kSecond / 50)) {
+      Result<> ruling = apply(machine, {Wish::take_over, FixedText<64>(name)});
+      if (ruling || ruling.error().code != Errc::no_agent || rig.timeline.now() >= end)
+        return ruling;
+    }
+  }
+};
 
 TEST_F(Applications, ARetirementThatIsAskedForAgainSparesANamesake) {
   ASSERT_TRUE(joins(6, "job"));
@@ -32,10 +43,7 @@ TEST_F(Applications, ATakeOverIsRefusedWhileTheWorkerIsHeardRunning) {
   // Its machine counts as heard for a second more, which must not end the attempt.
   power_off({6});
   rig.run_for(10 * kMillisecond);
-  Result<> later = apply(5, form);
-  for (int tries = 0; tries < 3 && !later && later.error().code == Errc::no_agent; ++tries)
-    later = apply(5, form);
-  EXPECT_TRUE(later);
+  EXPECT_TRUE(take_over_patiently(5, "job"));
   EXPECT_TRUE(opens_on(kJoiner, 5));
 }
 
@@ -80,10 +88,7 @@ TEST_F(Applications, WithoutAWarrantAFilesWorkerFailsOverButCannotThenBeRetired)
   rig.run_for(kSecond);
   power_off({0});
   rig.run_for(10 * kMillisecond);
-  const ApplicationForm form{Wish::take_over, FixedText<64>("w0")};
-  Result<> ruling = apply(5, form);
-  for (int tries = 0; tries < 3 && !ruling && ruling.error().code == Errc::no_agent; ++tries)
-    ruling = apply(5, form);
+  Result<> ruling = take_over_patiently(5, "w0");
   ASSERT_TRUE(ruling) << ruling.error().detail;
   ASSERT_TRUE(opens_on(0, 5));
   const ApplicationForm retirement = form_of(Wish::retire, "w0", 0);
@@ -141,6 +146,44 @@ TEST_F(Applications, AnIncarnationThatOnlySendsEndsNoDrain) {
   ASSERT_TRUE(opens_on(kJoiner, 6));
   rig.run_for(2 * kSecond);
   EXPECT_EQ(record_of(0).workers.find(kJoiner)->drainer, 0U);
+}
+
+TEST_F(Applications, TheShortestRunEndsADrain) {
+  ASSERT_TRUE(apply(6, {Wish::join, FixedText<64>("job"), 0, FixedText<64>("pool")}));
+  ASSERT_TRUE(joins(6, "job"));
+  // Two, since a review may fall into one.
+  for (int runs = 0; runs < 2; ++runs) {
+    ASSERT_TRUE(apply(6, form_of(Wish::leave_group, "job", kJoiner)));
+    close(kJoiner);
+    ASSERT_TRUE(opens_on(kJoiner, 6));
+    close(kJoiner);
+    rig.run_for(1100 * kMillisecond);
+    EXPECT_EQ(record_of(0).workers.find(kJoiner)->drainer, 0U);
+    ASSERT_TRUE(opens_on(kJoiner, 6));
+  }
+}
+
+TEST_F(Applications, WithoutAWarrantARewriteGivesNoRightToRetire) {
+  Fleet file = first_file();
+  file.access = {.agent_user = "0", .worker_group = "4100"};
+  install(file);
+  const auto rewrite_and_retire = [&](std::size_t machine, RunId run, bool retires) {
+    EXPECT_TRUE(joins(machine, "job"));
+    LogAuthor author(*rig.workers[kJoiner], record_of(machine).workers.find(kJoiner)->owner, run);
+    author.trim();
+    author.append("record");
+    author.commit();
+    EXPECT_TRUE(is_copied_within(kJoiner, 5 * kSecond));
+    const ApplicationForm retirement = form_of(Wish::retire, "job", kJoiner);
+    close(kJoiner);
+    rig.run_for(15 * kSecond);
+    return retires ? apply(machine, retirement) : Result<>();
+  };
+  ASSERT_TRUE(rewrite_and_retire(6, 1, false));
+  for (const auto& [machine, run] : {std::pair(6, 2), {5, 3}}) {
+    const Result<> ruling = rewrite_and_retire(machine, run, true);
+    ASSERT_TRUE(!ruling && ruling.error().code == Errc::io) << machine;
+  }
 }
 
 TEST_F(Applications, ASenderThatIsNotYetInForceCanBeAnsweredAndHeld) {

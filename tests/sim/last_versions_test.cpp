@@ -52,7 +52,7 @@ TEST_F(LastVersions, OneThatReachedOnlySomeMembersBeforeItsOldMachineDiedIsSprea
   publish_and_wait(kJoiner, "first");
   isolate(kOldHome);
   const Stamp last = publish(kJoiner, "last");
-  rig.run_for(3 * kSecond);
+  rig.run_for(6 * kSecond);
   ASSERT_TRUE(apply(kNewHome, {Wish::take_over, FixedText<64>("mover")}));
   rig.run_for(3 * kSecond);
   for (const Computer& other : rig.computers) {

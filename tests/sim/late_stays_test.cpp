@@ -64,7 +64,7 @@ class LateStays : public testing::Test {
     for (const Computer& other : rig.computers) {
       if (other.index() != machine) rig.cut(rig.computers[machine], other);
     }
-    rig.run_for(3 * kSecond);
+    rig.run_for(6 * kSecond);
   }
 
   Rig rig{worn_fleet()};
@@ -79,7 +79,7 @@ TEST_F(LateStays, ADoubtfulRecordGivesNoEraThatTheNextStayMayHave) {
   const RecordFiles::Record backups[] = {rig.computers[3].disk.record(),
                                          rig.computers[4].disk.record()};
   for (const std::size_t machine : {0, 1}) rig.computers[machine].power_off();
-  rig.run_for(2 * kSecond);
+  rig.run_for(6 * kSecond);
   const Incarnation moved = move_to(2);
   ASSERT_NE(moved, 0U);
   cut_off(2);

@@ -245,7 +245,8 @@ TEST_F(LookalikesOfFive, TwoSaveAgainOnceTheDeadAreWrittenOffAndTheFleetIsRecove
   const Machines dead{0, 3, 4};
   power_off(dead);
   Fleet file = retire_in_turn(dead, 1, {1, 2});
-  for (const std::size_t machine : dead) file.machines[machine].written_off = true;
+  for (const std::size_t machine : dead)
+    file.machines[machine].written_off = file.machines[machine].loses_state = true;
   give(file, {1, 2});
   recover_on(1);
   expect_sure_of_a_save(1, 2);

@@ -53,7 +53,7 @@ TEST_F(Recalling, ANewHomeAsksWhenItsWorkerWasLastHeard) {
   for (const std::size_t machine : {3, 4}) rig.computers[machine].power_off();
   rig.run_for(3 * kSecond);
   restore_power(4);
-  rig.run_for(5 * kSecond);
+  rig.run_for(8 * kSecond);
   join("q", 4, Form::Wish::take_over);
   expect_never_blamed(moved, 4, 2 * kSecond);
   EXPECT_EQ(listed_unheard(4, moved, 60 * kSecond), std::nullopt);
@@ -249,7 +249,7 @@ TEST_F(Recalling, AWaitForAWorkerThatMovesIsPutDownToItsReader) {
   rig.run_for(kSecond);
   for (const WorkerId lost : {3, 8, 13, 18}) crash(lost);
   rig.computers[3].power_off();
-  rig.run_for(2 * kSecond);
+  rig.run_for(5 * kSecond);
   ASSERT_TRUE(rig.send(kSubject, moved, {}));
   rig.run_for(kSecond);
   join("q", 4, Form::Wish::take_over);

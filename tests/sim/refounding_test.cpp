@@ -346,6 +346,16 @@ class MoveLostByAll : public MovedAmongNine {
     boot(kLostHome);
     rig.run_for(10 * kSecond);
   }
+  void expect_kept_once_that_disk_is_emptied() {
+    ASSERT_EQ(asking, Machines{kLostHome});
+    EXPECT_TRUE(has_synced(rig.computers[kLostHome], 0, lost));
+    expect_not_denied(0, 0, saved);
+    EXPECT_NE(fetch(0, 0).stamp, lost);
+    power_off({kLostHome});
+    start_empty(kLostHome);
+    rig.run_for(10 * kSecond);
+    expect_sure(0, 0, saved);
+  }
 
   Stamp lost;
   Stamp saved;
@@ -374,22 +384,48 @@ TEST_F(MoveLostByAll, ExpectedToFail_BuriesNoLaterSaveIfItIsMadeAgainFirst) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(given, saved), "given");
 }
 
-TEST_F(MoveLostByAll, ExpectedToFail_BuriesNoLaterSaveIfItIsMadeAgainAndTheDiskIsWhole) {
+TEST_F(MoveLostByAll, BuriesNoLaterSaveIfItIsMadeAgainAndTheDiskIsWhole) {
   move_to_the_lost_home();
   rig.run_for(2 * kSecond);
   boot_with_its_own_record();
-  const Stamp given = fetch(0, 0).stamp;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(given, saved), "given");
+  expect_sure(0, 0, saved);
 }
 
-TEST_F(MoveLostByAll, ExpectedToFail_BuriesNoLaterSaveIfTheRecoveryComesLate) {
+TEST_F(MoveLostByAll, BuriesNoLaterSaveIfTheRecoveryComesLate) {
   rig.run_for(2 * kSecond);
   boot_with_its_own_record();
   expect_sure(0, 0, saved);
   recover_on(0);
   rig.run_for(10 * kSecond);
-  const Stamp given = fetch(0, 0).stamp;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(given, saved), "given");
+  expect_kept_once_that_disk_is_emptied();
+}
+
+TEST_F(MoveLostByAll, BuriesNoLaterSaveIfItsRecordLagsAndTheFleetWasRecovered) {
+  recover_on(0);
+  rig.run_for(3 * kSecond);
+  boot(kLostHome);
+  rig.run_for(10 * kSecond);
+  expect_kept_once_that_disk_is_emptied();
+}
+
+TEST_F(MoveLostByAll, BuriesNoLaterSaveIfItsRecordIsLostAndItIsMadeAgainBeforeARecovery) {
+  move_to_the_lost_home();
+  rig.run_for(2 * kSecond);
+  recover_on(0);
+  rig.run_for(3 * kSecond);
+  rig.computers[kLostHome].disk.restore({});
+  boot(kLostHome);
+  rig.run_for(10 * kSecond);
+  expect_kept_once_that_disk_is_emptied();
+}
+
+TEST_F(MoveLostByAll, ComesBackOnTheOperatorsWord) {
+  recover_on(0);
+  rig.run_for(3 * kSecond);
+  boot_with_its_own_record();
+  ASSERT_EQ(asking, Machines{kLostHome});
+  keep_copies();
+  expect_sure(0, 0, lost);
 }
 
 // A set of m0 to m8 keeps a version of w0, which has moved.

@@ -224,7 +224,14 @@ class HeldUpMessages : public ReusedChannels {
   // Its machine is down, so it takes its name along by force.
   Guest move(Guest& guest, std::size_t machine) {
     guest.process.reset();
-    apply(machine, {.wish = ApplicationForm::Wish::take_over, .name = FixedText<64>(guest.name)});
+    computer(machine).agent()->use_record([&](RecordService& record) {
+      const RecordedWorker& worker = *record.current().workers.find(guest.name);
+      EditWorker edit{worker.revision, worker.as_listed(), true};
+      edit.worker.machine = computer(machine).machine();
+      ++edit.worker.moves;
+      record.propose(edit, kEndOfTime, {});
+    });
+    rig->run_for(1500 * kMillisecond);
     return join(guest.name, machine);
   }
   // The stayer reads and confirms it, and its agent dies before it hears of that.

@@ -351,6 +351,10 @@ TEST_F(RetiredAway, TheyAreMissedUntilTheyAreWrittenOff) {
   for (MachineEntry& machine : fleet.machines) machine.written_off = machine.retired;
   install(fleet);
   rig.run_for(5 * kSecond);
+  EXPECT_EQ(require_version(fetch(heir, 0)).error().code, Errc::out_of_reach);
+  for (MachineEntry& machine : fleet.machines) machine.loses_state = machine.retired;
+  install(fleet);
+  rig.run_for(5 * kSecond);
   EXPECT_EQ(require_version(fetch(heir, 0)).error().code, Errc::empty);
 }
 

@@ -24,6 +24,9 @@ class TakingOver : public JoinedAmong<20> {
     }
     return false;
   }
+  Time patience() {
+    return std::min(5 * kSecond, rig.computers[kHeir].fleet.settings.delivery_timeout.count());
+  }
   void boot_heir() {
     rig.computers[kHeir].power_on();
     ASSERT_TRUE(rig.computers[kHeir].start_agent());
@@ -41,12 +44,20 @@ class TakingOver : public JoinedAmong<20> {
   }
 };
 
-TEST_F(TakingOver, AMachineThatBootsAsTheOldOneDiesNeedsLittleOverASecond) {
+TEST_F(TakingOver, WaitsOutARestartOfTheOldOnesAgentWithinTheTimeout) {
+  rig.computers[kHome].kill_agent();
+  rig.timeline.after(patience() - kSecond / 2,
+                     [&] { ASSERT_TRUE(rig.computers[kHome].start_agent()); });
+  EXPECT_FALSE(is_granted_within(10 * kSecond));
+  EXPECT_FALSE(rig.endpoint(kJoiner).evicted());
+}
+
+TEST_F(TakingOver, AMachineThatBootsAsTheOldOneDiesNeedsLittleOverTheTimeout) {
   power_off({kHeir});
   rig.run_for(5 * kSecond);
   power_off({kHome});
   boot_heir();
-  EXPECT_TRUE(is_granted_within(1500 * kMillisecond));
+  EXPECT_TRUE(is_granted_within(patience() + kSecond / 2));
 }
 
 TEST_F(TakingOver, OneNeighbourThatIsSlowToGiveTheOldMachineUpHoldsItUpLittle) {
@@ -55,7 +66,7 @@ TEST_F(TakingOver, OneNeighbourThatIsSlowToGiveTheOldMachineUpHoldsItUpLittle) {
   rig.run_for(5 * kSecond);
   power_off({kHome});
   boot_heir();
-  EXPECT_TRUE(is_granted_within(2 * kSecond));
+  EXPECT_TRUE(is_granted_within(patience() + kSecond));
 }
 
 TEST_F(TakingOver, AMachineThatBootsWaitsOutTheRestartOfTheOldOnesAgent) {

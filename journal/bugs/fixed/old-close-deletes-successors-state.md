@@ -18,7 +18,7 @@ Among five machines, m0's agent was down while its worker closed with `retire_at
 
 A wish belongs to one stay. The permit must be hosted, and its stay must be the worker's present one. Leaving a group and handing a worker back go through the same check, and a stale leave did mark the successor as draining.
 
-The rest of membership was read for comparisons of a part of an id. Removal for absence compares the owner, the incarnation and the revision, and a release or an extension names the stay. Only [counts of recoveries](../second-restore-of-backup-buries-saves.md) stood for more than they say.
+The rest of membership was read for comparisons of a part of an id. Removal for absence compares the owner, the incarnation and the revision, and a release or an extension names the stay. Only [counts of recoveries](second-restore-of-backup-buries-saves.md) stood for more than they say.
 
 The client still looks for no eviction once its incarnation has ended. It need not: the agent is the one to rule.
 

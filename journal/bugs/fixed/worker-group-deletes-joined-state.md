@@ -26,4 +26,4 @@ A retirement already seals and reads the worker's set. If that has a version of 
 | Waive it once the incarnation has published | A publication leaves the earlier incarnations' versions, and the retirement would not |
 | Bind a name to the user that first opened it | Pods choose their own user, and most choose the same. It also needs a new format of the record |
 
-A member can still publish under any name that it can open, as a successor must. The last version of each of the four newest incarnations stays. A log that it rewrites keeps none of them, so it can then retire that worker too.
+A member can still publish under any name that it can open, as a successor must. The last version of each of the four newest incarnations stays. A log that it rewrites keeps none of them, which [passed this guard](worker-group-rewrites-and-retires.md).

@@ -10,6 +10,7 @@
 #include "base/metrics.hpp"
 #include "protocol/common/attention.hpp"
 #include "protocol/common/budget.hpp"
+#include "protocol/common/seams.hpp"
 #include "protocol/common/stays.hpp"
 #include "protocol/common/stores.hpp"
 #include "protocol/common/topology.hpp"
@@ -57,7 +58,8 @@ struct MachineContext {
   bool needs_third_disk = false;
   std::set<MachineId> uncounted;  // As in `RecordedMachine`.
   std::optional<std::uint64_t>
-      founding;  // The origin of its record, or of the last one that it had.
+      founding;   // The origin of its record, or of the last one that it had.
+  Branch branch;  // Of its record, from level 9.
   // The least entry that a machine with an era has greeted this one with.
   std::uint64_t vouched_entry = UINT64_MAX;
   // Some machine has run at a resolution above 0, or keeps a version from then, which may be ahead

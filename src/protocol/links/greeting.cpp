@@ -51,6 +51,23 @@ bool take_rival_name(Reader& in, const auto* mine) {
          hash != hash_of(mine->name);
 }
 
+void put_branch(Buffer& out, const Branch& branch) {
+  out.varint(branch.recoveries);
+  out.varint(branch.entry);
+  out.varint(branch.seams.size());
+  for (const Seam& seam : branch.seams) {
+    out.varint(seam.entry);
+    out.fixed(seam.mark);
+  }
+}
+
+Branch take_branch(Reader& in) {
+  Branch branch{in.varint(), in.varint()};
+  branch.seams.resize(in.below(kMostSeams + 1));
+  for (Seam& seam : branch.seams) seam = {in.varint(), in.fixed<std::uint64_t>()};
+  return branch;
+}
+
 tl::unexpected<Error> refuse(std::string why) { return fail(Errc::bad_config, std::move(why)); }
 
 }  // namespace
@@ -78,8 +95,11 @@ void put_hello(Buffer& out, const Context& context, const Link& link, std::uint6
     out.varint(context.furthest_entry);
     out.varint(link.told_rested);
     out.varint(acquaintance);
-    out.byte(context.founding ? 1 : 0);
+    // One with no seam can still tell that it has passed another's, and then estranges the link.
+    const bool has_seams = !context.branch.seams.empty();
+    out.byte((context.founding ? 1 : 0) | (has_seams ? 2 : 0));
     if (context.founding) out.fixed(*context.founding);
+    if (has_seams) put_branch(out, context.branch);
   });
 }
 
@@ -105,7 +125,9 @@ Result<Hello> take_hello(Reader& in, const Context& context, Link& link) {
   const std::uint64_t entry = in.varint();
   const std::uint64_t rested = in.varint();
   const MachineId acquaintance = take_machine(in);
-  if (in.below(2) != 0) link.founding = in.fixed<std::uint64_t>();
+  const std::uint64_t history = in.below(4);
+  if ((history & 1) != 0) link.founding = in.fixed<std::uint64_t>();
+  if ((history & 2) != 0) link.branch = take_branch(in);
   if (!in.ok()) return refuse("its greeting is malformed");
   if (fleet_id != context.fleet.id) return refuse("it belongs to another fleet");
 

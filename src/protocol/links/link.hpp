@@ -5,6 +5,7 @@
 
 #include "knowledge/difference.hpp"
 #include "protocol/common/context.hpp"
+#include "protocol/common/seams.hpp"
 #include "protocol/links/link_health.hpp"
 #include "protocol/links/link_window.hpp"
 #include "protocol/links/offer_book.hpp"
@@ -199,6 +200,7 @@ struct Link {
   std::vector<std::uint64_t> wanted;
   std::uint64_t told_digest = 0;
   std::optional<std::uint64_t> founding;  // The peer's, by its last word.
+  Branch branch;                          // Likewise.
   std::uint64_t told_rested = 0;
   std::uint64_t lacked_entry = 0;  // The peer's rest of ids, if this end had not come so far.
   bool owes_names = false;

@@ -348,10 +348,11 @@ bool Links::is_removed(MachineId machine) const {
   return entry != nullptr && entry->removed;
 }
 
-// Each founding counts moves afresh, so the stamps, rolls and copies of one mean nothing in
-// another.
+// Two histories may each have used a count of moves, so the stamps, rolls and copies of one mean
+// nothing in the other.
 bool Links::is_foreign(const Link& link) const {
-  return link.founding && context_.founding && link.founding != context_.founding;
+  return (link.founding && context_.founding && link.founding != context_.founding) ||
+         link.branch.is_rival_of(context_.branch);
 }
 
 bool Links::take_rested(std::uint64_t rested) {

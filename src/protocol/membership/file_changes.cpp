@@ -6,6 +6,7 @@
 #include "fleet/lag.hpp"
 #include "fleet/namesakes.hpp"
 #include "fleet/ties.hpp"
+#include "protocol/record/write_offs.hpp"
 
 namespace hearsay {
 namespace {
@@ -185,6 +186,36 @@ std::string decide_ages(Proposed& changes, const FleetRecord& record) {
   return "";
 }
 
+// A write-off that may take a last copy waits for the operator's word, or for the machine to come
+// back and hand that on. Until then the machine is only retired, and this says why.
+std::string hold_back_losses(Proposed& retirements, const FleetRecord& record) {
+  std::ranges::stable_partition(retirements, [](const RecordChange& change) {
+    return !std::get<EditMachine>(change).loses_state;
+  });
+  std::string delay;
+  MachineList going;
+  for (RecordChange& change : retirements) {
+    auto& edit = std::get<EditMachine>(change);
+    const RecordedMachine& old = *record.machines.find(edit.machine.id);
+    if (!edit.machine.written_off || old.written_off || edit.loses_state) continue;
+    const std::optional<std::string> loss = loss_by_write_off(record, old.id, going);
+    if (!loss) {
+      going.insert(old.id);
+      continue;
+    }
+    edit.machine.written_off = false;
+    delay = fmt::format(
+        "a write-off waits, since {}: start that machine, or give the state up with `hearsay fleet "
+        "write-off {} --lose-state`",
+        *loss, old.name);
+  }
+  std::erase_if(retirements, [&](const RecordChange& change) {
+    const MachineEntry& wanted = std::get<EditMachine>(change).machine;
+    return wanted == record.machines.find(wanted.id)->as_listed();
+  });
+  return delay;
+}
+
 Result<FileChanges> try_out(Proposed changes, const FleetRecord& record) {
   if (changes.empty()) return {};
   RecordEntry entry{.number = record.entry + 1, .follows = record.mark};
@@ -227,9 +258,11 @@ Result<FileChanges> changes_for(const Fleet& file, std::uint64_t digest, const F
     const MachineEntry& recorded = *found;
     MachineEntry wanted = wanted_of(listed, recorded, self, by_hand);
     if (!has_marks) wanted.witness = recorded.witness && !wanted.retired;
+    const bool loses_state = std::exchange(wanted.loses_state, false);
     if (wanted != recorded)
       (wanted.retired ? retirements : changes)
-          .emplace_back(EditMachine{found->revision, wanted, wanted.retired && !recorded.retired});
+          .emplace_back(EditMachine{found->revision, wanted, wanted.retired && !recorded.retired,
+                                    loses_state});
   }
   for (const WorkerEntry& listed : file.workers) {
     if (Result<> added =
@@ -237,6 +270,7 @@ Result<FileChanges> changes_for(const Fleet& file, std::uint64_t digest, const F
         !added)
       return fail(added.error());
   }
+  std::string delay = hold_back_losses(retirements, record);
   std::ranges::move(retirements, std::back_inserter(changes));
   if (Result<> sure = check_retirements(file, record, changes, verdicts); !sure)
     return fail(sure.error());
@@ -248,6 +282,7 @@ Result<FileChanges> changes_for(const Fleet& file, std::uint64_t digest, const F
   Result<FileChanges> tried = try_out(std::move(changes), record);
   if (tried && !wished) return fail(wished.error());
   if (tried) tried->delay = decide_ages(tried->changes, record);
+  if (tried && !delay.empty()) tried->delay = std::move(delay);
   return tried;
 }
 

@@ -7,10 +7,14 @@
 #include "protocol/membership/boot_room.hpp"
 #include "protocol/membership/restoring.hpp"
 #include "protocol/membership/rulings.hpp"
+#include "protocol/record/write_offs.hpp"
 #include "protocol/routing/routes.hpp"
 
 namespace hearsay {
 namespace {
+
+// A machine may be unheard for so long while its agent restarts, and its workers run on.
+constexpr Time kTakeOverAfter = 5 * kSecond;
 
 void give_ruling(ApplicationPlace& place, std::uint64_t checksum, const Result<>& ruling) {
   if (place.asked.load() != checksum) return;
@@ -20,6 +24,8 @@ void give_ruling(ApplicationPlace& place, std::uint64_t checksum, const Result<>
 }
 
 Time posted_at(const ApplicationForm& form) { return form.until - ApplicationBoard::kLease; }
+
+std::optional<RecordChange> no_change() { return std::nullopt; }
 
 bool is_meant(const RecordedWorker* worker, const ApplicationForm& form) {
   return worker != nullptr && !worker->retired &&
@@ -82,6 +88,8 @@ void Registrar::follow_touch() {
   const bool is_in_touch =
       context_.ready() && 2 * heard >= std::ssize(witnesses) && record_.hears_enough_witnesses();
   in_touch_since_ = is_in_touch ? std::min(in_touch_since_, context_.now) : kEndOfTime;
+  if (is_in_touch && context_.now - std::exchange(in_touch_at_, context_.now) > kHeardWithin)
+    listening_since_ = context_.now;
 }
 
 // An agent that has just started, woken or been reconnected hears the witnesses before the others.
@@ -90,6 +98,29 @@ void Registrar::follow_touch() {
 bool Registrar::would_have_heard(MachineId machine) const {
   const Time hearing = routes_.is_deserted(machine) ? kHeardWithin : kLeastListening;
   return roster_.as_of() == context_.now && in_touch_since_ <= context_.now - hearing;
+}
+
+Result<> Registrar::check_has_gone(const RecordedMachine& home) const {
+  if (!would_have_heard(home.id)) {
+    if (!record_.hears_enough_witnesses()) return ruling_on({});
+    return fail(Errc::no_agent,
+                fmt::format("the agent cannot tell yet whether machine {} runs", home.name));
+  }
+  const Time patience = std::min(kTakeOverAfter, context_.fleet.settings.delivery_timeout.count());
+  if (std::max(roster_.heard_at(home.id) + roster_.transit(home.id), listening_since_) <=
+      context_.now - patience)
+    return {};
+  return fail(Errc::no_agent,
+              fmt::format("machine {} has not been unheard for {} ms yet, and may only be "
+                          "restarting its agent",
+                          home.name, patience / kMillisecond));
+}
+
+// For one that has not started in its present stay.
+bool Registrar::is_about_to_start(const RecordedWorker& worker) const {
+  return (worker.is_awaited || worker.revision > old_entry_) &&
+         roster_.is_reachable(worker.machine) &&
+         !record_.current().machines.find(worker.machine)->written_off;
 }
 
 Registrar::Step Registrar::move(const RecordedWorker& worker, const ApplicationForm& form) const {
@@ -105,16 +136,17 @@ Registrar::Step Registrar::move(const RecordedWorker& worker, const ApplicationF
                             "that, or once it is off, open with take_over",
                             home.name));
   }
-  if (!home.written_off && !is_heard && !would_have_heard(home.id)) {
-    if (!record_.hears_enough_witnesses()) return fail(ruling_on({}).error());
-    return fail(Errc::no_agent,
-                fmt::format("the agent cannot tell yet whether machine {} runs", home.name));
+  if (!home.written_off && !is_heard) {
+    if (const Result<> gone = check_has_gone(home); !gone) return fail(gone.error());
+  }
+  const bool has_started =
+      life.incarnation != 0 && !context_.stays.is_over(worker.id, life.incarnation);
+  if (!has_started && is_about_to_start(worker)) {
+    return fail(Errc::timed_out,
+                "it is about to start on machine " + record.machines.find(worker.machine)->name);
   }
   if (!home.written_off && is_heard) {
-    const bool has_started =
-        life.incarnation != 0 && !context_.stays.is_over(worker.id, life.incarnation);
-    const bool runs =
-        has_started ? life.phase == Phase::running : !takes_over && worker.revision > old_entry_;
+    const bool runs = has_started && life.phase == Phase::running;
     // A worker or a machine that has just died, or been cut off, still counts as heard.
     const Time heard_for = roster_.heard_at(home.id) + roster_.transit(home.id) - posted_at(form);
     if (runs && (!takes_over || heard_for > ApplicationBoard::kRulingTime / 2))
@@ -127,7 +159,7 @@ Registrar::Step Registrar::move(const RecordedWorker& worker, const ApplicationF
         check_warrant(form, "move a fleet file's worker from a machine that is heard");
     if (!allowed) return fail(allowed.error());
   }
-  EditWorker edit{worker.revision, worker.as_listed(), takes_over && !is_heard};
+  EditWorker edit{worker.revision, worker.as_listed(), takes_over && !is_heard, true};
   edit.worker.machine = context_.self;
   // A recovery may have lost an era that it has run in.
   edit.worker.moves = moves_after(worker.moves, era_of(life.incarnation));
@@ -155,6 +187,30 @@ Registrar::Step Registrar::retire(const RecordedWorker* worker, const Applicatio
     if (!allowed) return fail(allowed.error());
   }
   return RetireWorker{worker->id, worker->revision, worker->set.term};
+}
+
+// False if it cannot tell: a boot forgets the count of restarts.
+bool Registrar::is_first_incarnation(const RecordedWorker& worker) const {
+  const EntryNumber admitted = record_.current().machines.find(context_.self)->admitted;
+  return worker.moves == worker.first_moves && !worker.is_restored && record_.is_named() &&
+         admitted <= worker.added && context_.view.permit(worker.id)->load().restarts == 0;
+}
+
+Result<> Registrar::check_write_off(const std::string& name) const {
+  const RecordedMachine* machine = record_.current().machines.find(name);
+  if (machine == nullptr || machine->written_off) return {};
+  const std::optional<std::string> loss = loss_by_write_off(record_.current(), machine->id);
+  return loss ? fail(Errc::bad_config, *loss) : Result<>();
+}
+
+// A machine that is heard has shown its history: it follows this one, or is a rival.
+Result<> Registrar::check_may_lack_entries() const {
+  const auto may_have_more = [&](const RecordedMachine& one) {
+    return record_.current().may_lack_entries_of(one) && one.id != context_.self &&
+           !roster_.is_reachable(one.id);
+  };
+  if (std::ranges::any_of(record_.current().machines, may_have_more)) return {};
+  return fail(Errc::bad_config, "no machine can have a later record");
 }
 
 // This comes before the open. If that is bound to fail, the worker must stay as it is.
@@ -219,8 +275,8 @@ void Registrar::end_drains() {
   for (const Latch<Permit>& latch : std::span(view.permits).first(view.residents.load())) {
     const Permit permit = latch.load();
     const RecordedWorker* worker = record_.current().workers.find(WorkerId{permit.worker});
-    if (permit.phase != Phase::running || worker == nullptr || worker->retired ||
-        worker->drainer == 0 || worker->drainer >= permit.incarnation || only_sends(worker->id))
+    if (worker == nullptr || worker->retired || worker->drainer == 0 ||
+        worker->drainer >= permit.incarnation || only_sends(worker->id))
       continue;
     EditWorker edit{worker->revision, worker->as_listed()};
     edit.worker.drainer = 0;
@@ -271,13 +327,15 @@ Registrar::Step Registrar::step_for(const ApplicationForm& form) {
   using Wish = ApplicationForm::Wish;
   if (form.wish > ApplicationForm::kLastWish)
     return fail(Errc::incompatible, "the agent is older than this library: upgrade it");
+  if (form.wish == Wish::may_write_off) return check_write_off(form.group.text()).map(no_change);
+  if (form.wish == Wish::may_recover) return check_may_lack_entries().map(no_change);
   if (const Result<> able = check_can_propose(record_); !able) return fail(able.error());
   if (form.wish == Wish::finalize)
     return check_warrant(form, "finalize").and_then([&] { return finalize(form.began); });
   if (form.wish == Wish::discard) {
     return check_warrant(form, "discard saved state")
         .and_then([&] { return retirements_.discard_unclaimed(); })
-        .map([] { return std::optional<RecordChange>(); });
+        .map(no_change);
   }
   const std::string name = form.name.text();
   const RecordedWorker* worker = record_.current().workers.find(name);
@@ -285,9 +343,7 @@ Registrar::Step Registrar::step_for(const ApplicationForm& form) {
     return check_warrant(form, "announce a stop").and_then([&] { return expect_absence(); });
   if (form.wish == Wish::recognise) {
     if (worker == nullptr) return fail(Errc::unknown_worker);
-    return check_was(record_.current(), *worker, form.worker, form.incarnation).map([] {
-      return std::optional<RecordChange>();
-    });
+    return check_was(record_.current(), *worker, form.worker, form.incarnation).map(no_change);
   }
   if (form.wish == Wish::hand_back)
     return check_warrant(form, "hand a worker back").and_then([&] {
@@ -348,11 +404,12 @@ void Registrar::take_up(ApplicationPlace& place, const ApplicationForm& form, St
   if (form.wish != ApplicationForm::Wish::retire)
     return record_.propose(std::move(**step), deadline, done);
   // Any member of the group can open any name, so that gives no right to what others have saved.
+  // What is kept does not show who has, since a rewrite drops the earlier incarnations' versions.
   const auto allowed = std::make_shared<Result<>>();
   const auto consents = [=, this](const RecordedWorker& worker, const auto& found) {
     if (!retire(&worker, form)) return false;
-    if (found.oldest != 0 && found.oldest != form.incarnation)
-      *allowed = check_warrant(form, "delete state that another incarnation has saved");
+    if (found.oldest != 0 && (found.oldest != form.incarnation || !is_first_incarnation(worker)))
+      *allowed = check_warrant(form, "delete state that another incarnation may have saved");
     return allowed->has_value();
   };
   const auto end = [=](const ChangeOutcome& outcome) { *allowed ? done(outcome) : rule(*allowed); };
@@ -363,9 +420,14 @@ void Registrar::take_up(ApplicationPlace& place, const ApplicationForm& form, St
 
 void Registrar::update() {
   if (context_.now - touch_followed_at_ >= kTick) follow_touch();
-  if (context_.now - sampled_at_ >= kSecond / 3) {
+  // Below level 9 no machine says that an applicant has gone, so it is given longer.
+  if (context_.now - sampled_at_ >= (context_.level >= kLevel9 ? kSecond / 3 : 2 * kSecond)) {
     sampled_at_ = context_.now;
     old_entry_ = std::exchange(sampled_entry_, record_.current().entry);
+  }
+  if (context_.now - reviewed_at_ >= kSecond / 3) {
+    reviewed_at_ = context_.now;
+    applicants_.review(*board_);
     end_drains();
     end_absence();
   }

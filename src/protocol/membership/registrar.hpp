@@ -1,11 +1,12 @@
 // Rules on what this machine's processes apply for: that a worker join here, or retire.
 //
-// No join evicts a worker that is heard to run elsewhere. Unless it takes over, it moves none that
-// its machine could not release. So one that is refused has changed nothing.
+// No join evicts a worker that is heard to run elsewhere, or is about to. Unless it takes over, it
+// moves none that its machine could not release. So one that is refused has changed nothing.
 #pragma once
 
 #include "ipc/applications.hpp"
 #include "protocol/liveness/roster.hpp"
+#include "protocol/membership/applicants.hpp"
 #include "protocol/record/record_service.hpp"
 #include "protocol/state/retirements.hpp"
 
@@ -38,8 +39,13 @@ class Registrar {
   void follow_touch();
   // Whether this agent would have heard that machine by now, if it ran and were not cut off.
   [[nodiscard]] bool would_have_heard(MachineId machine) const;
+  [[nodiscard]] Result<> check_has_gone(const RecordedMachine& home) const;
+  [[nodiscard]] bool is_about_to_start(const RecordedWorker& worker) const;
   [[nodiscard]] Step move(const RecordedWorker& worker, const ApplicationForm& form) const;
   [[nodiscard]] Step retire(const RecordedWorker* worker, const ApplicationForm& form) const;
+  [[nodiscard]] bool is_first_incarnation(const RecordedWorker& worker) const;
+  [[nodiscard]] Result<> check_write_off(const std::string& name) const;
+  [[nodiscard]] Result<> check_may_lack_entries() const;
   [[nodiscard]] Step enter_group(const RecordedWorker* worker, const std::string& group) const;
   [[nodiscard]] Step leave_group(const RecordedWorker* worker, const ApplicationForm& form) const;
   [[nodiscard]] Step finalize(Time began);
@@ -59,6 +65,7 @@ class Registrar {
   const Routes& routes_;
   const Roster& roster_;
   Retirements& retirements_;
+  Applicants applicants_{context_, record_, roster_};
   ApplicationBoard* board_ = nullptr;
   std::uint64_t posted_ = 0;
   std::array<std::uint64_t, std::tuple_size_v<decltype(ApplicationBoard::places)>> taken_{};
@@ -68,6 +75,9 @@ class Registrar {
   EntryNumber old_entry_ = 0;
   EntryNumber sampled_entry_ = 0;
   Time sampled_at_ = kLongAgo;
+  Time reviewed_at_ = kLongAgo;
+  Time listening_since_ = kEndOfTime;  // In touch, but for moments.
+  Time in_touch_at_ = kLongAgo;
   Time in_touch_since_ = kEndOfTime;  // With enough witnesses.
   Time touch_followed_at_ = kLongAgo;
   Time stops_by_ = kLongAgo;         // Until then, its word that it may stay away stands.

@@ -340,8 +340,8 @@ bool Steward::must_leave_to_witnesses(const std::vector<RecordChange>& changes) 
 
 void Steward::put_off(std::string_view reason) {
   review_at_ = context_.now + kRetryAfter / 8;
-  if (std::exchange(put_off_for_, reason) == reason && context_.now < explain_at_) return;
-  explain_at_ = context_.now + 60 * kSecond;
+  if (std::exchange(put_off_for_, reason) == reason && context_.now < remind_at_) return;
+  remind_at_ = context_.now + 60 * kSecond;
   context_.host.log(LogLevel::info, reason);
 }
 
@@ -351,7 +351,11 @@ void Steward::review_file() {
   if (asked && is_last_given_) verdicts_.note_passed(digest_);
   if (asked && must_leave_to_witnesses(asked->changes))
     return put_off("a fleet of one or two machines grows only by a file on one of those");
-  if (asked && asked->changes.empty() && !asked->delay.empty()) return put_off(asked->delay);
+  if (asked && !asked->delay.empty()) {
+    put_off(asked->delay);
+    if (asked->changes.empty()) return;
+    review_at_ = kEndOfTime;
+  }
   if (asked && (!asked->changes.empty() || proposals_ != 0)) {
     // Whatever comes of these, the next review finds it in the record.
     for (RecordChange& change : asked->changes) {
@@ -408,7 +412,7 @@ void Steward::explain_delay(const ChangeOutcome& outcome) {
   const std::string reason =
       is_out_of_reach ? outcome.refusal.reason : "too few witnesses can vote";
   const bool names_its_cure = reason.find("hearsay fleet") != std::string::npos;
-  const bool is_news = names_its_cure && std::exchange(put_off_for_, reason) != reason;
+  const bool is_news = names_its_cure && std::exchange(explained_, reason) != reason;
   if (!is_news && context_.now < explain_at_) return;
   explain_at_ = context_.now + 60 * kSecond;
   context_.warn("the fleet file's changes wait, since " + reason +

@@ -67,6 +67,8 @@ class Steward {
   Time review_at_ = 0;
   Time explain_at_ = 0;
   std::string put_off_for_;  // A new reason is told at once, since the last may no longer be true.
+  Time remind_at_ = 0;       // Of that.
+  std::string explained_;    // Why proposals last had to wait, if that named its cure.
   Time retry_at_ = kEndOfTime;  // Of following the record.
   bool is_behind_ = true;       // The record may have what is not in force.
 };

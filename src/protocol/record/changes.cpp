@@ -13,6 +13,7 @@ void scatter_sets(FleetRecord& record, EntryNumber term) {
 
 template <class Item>
 void keep_among_latest(std::vector<Item>& items, const Item& item) {
+  static_assert(kMostSeams == kMostAncestors);
   if (items.size() == kMostAncestors) items.erase(items.begin());
   items.push_back(item);
 }
@@ -29,8 +30,12 @@ void follow_size(FleetRecord& record, std::size_t machines_before) {
 // Makes the changes of the record's next entry.
 class Editor {
  public:
-  Editor(FleetRecord& record, RecordNews& news, std::uint32_t format)
-      : record_(record), news_(news), entry_(record.entry + 1), has_first_format_(format == 1) {}
+  Editor(FleetRecord& record, RecordNews& news, const RecordEntry& entry)
+      : record_(record),
+        news_(news),
+        entry_(entry.number),
+        mark_(entry.mark),
+        has_first_format_(entry.format == 1) {}
 
   std::optional<ChangeRefusal> take(const RecordChange& change) {
     std::optional<ChangeRefusal> refusal = refusal_of(record_, change);
@@ -170,6 +175,7 @@ class Editor {
     worker.added = entry_;
     worker.born = worker.is_restored ? change.born : entry_;
     worker.has_had_set = change.has_had_set;
+    worker.is_awaited = change.takes_any_id && worker.joined && record_.level >= kLevel9;
     if (worker.has_spare_id()) record_.spare_ids.emplace(entry_, worker.id);
     if (!worker.retired) ++record_.machines.edit(worker.machine).workers;
     const bool may_be_older =
@@ -204,6 +210,7 @@ class Editor {
     if (change.takes_over || worker.held_by == change.worker.machine) worker.held_by.reset();
     if (!worker.retired) --record_.machines.edit(worker.machine).workers;
     const Moves least = change.worker.moves > worker.moves ? worker.next_moves() : 0;
+    if (change.worker.moves > worker.moves) worker.is_awaited = change.is_awaited;
     static_cast<WorkerEntry&>(worker) = change.worker;
     worker.moves = std::max(worker.moves, least);
     worker.revision = entry_;
@@ -257,7 +264,18 @@ class Editor {
     machine.owes_level = false;
   }
 
-  void make(const RaiseLevel& change) { record_.level = change.level; }
+  void make(const RaiseLevel& change) {
+    record_.level = change.level;
+    // It stands for the seams that went unmarked before it.
+    if (change.level == kLevel9 && entry_ != 1) make(MarkSeam());
+  }
+
+  void make(const MarkSeam& /*change*/) {
+    if (record_.seams.empty() || record_.seams.back().entry != entry_)
+      keep_among_latest(record_.seams, {entry_, mark_});
+  }
+
+  void make(const AbandonStay& change) { record_.workers.edit(change.worker).is_awaited = false; }
 
   void make(const ReleaseWorker& change) {
     record_.workers.edit(change.worker).held_by.reset();
@@ -362,6 +380,7 @@ class Editor {
   FleetRecord& record_;
   RecordNews& news_;
   EntryNumber entry_;
+  std::uint64_t mark_;
   bool has_first_format_;
 };
 
@@ -371,7 +390,7 @@ AppliedEntry apply_entry(FleetRecord& record, const RecordEntry& entry) {
   HEARSAY_ASSERT(entry.number == record.entry + 1 && entry.follows == record.mark);
   AppliedEntry applied;
   const std::size_t machines_before = record.machines_in_service;
-  Editor editor(record, applied.news, entry.format);
+  Editor editor(record, applied.news, entry);
   for (const Proposal& proposal : entry.proposals)
     applied.refusals.push_back(editor.take(proposal.change));
   follow_size(record, machines_before);
@@ -391,6 +410,7 @@ void begin_lineage(FleetRecord& record, std::uint64_t lineage, const MachineList
   }
   record.entry = (record.entry / kLineageSpan + 1) * kLineageSpan + 1;
   record.mark = record.lineage = lineage;
+  if (record.level >= kLevel9) keep_among_latest(record.seams, {record.entry, record.mark});
   record.witnesses = witnesses;
   record.seated = record.entry;
   record.sidelined.reset();

@@ -51,11 +51,14 @@ struct EditMachine {
   EntryNumber revision = 0;
   MachineEntry machine;
   bool dismisses = false;  // If it is retired, that is an operator's wish.
+  // From level 9, a write-off that may take a worker's last copy is refused without this.
+  bool loses_state = false;
 };
 struct EditWorker {
   EntryNumber revision = 0;
   WorkerEntry worker;
   bool takes_over = false;  // The caller states that the machine which holds the worker is off.
+  bool is_awaited = false;  // As in `RecordedWorker`, if this begins a stay. From level 9.
 };
 
 inline EditMachine retirement_of(const RecordedMachine& machine) {
@@ -76,6 +79,12 @@ struct ReleaseWorker {
   WorkerId worker = 0;
   Moves moves = 0;
   AdmittedMachine holder;
+};
+
+// Clears `RecordedWorker::is_awaited`. Expects the worker to have those moves. From level 9.
+struct AbandonStay {
+  WorkerId worker = 0;
+  Moves moves = 0;
 };
 
 // Lets a late stay draw from eras up to that one. Expects the worker to have those moves.
@@ -212,6 +221,9 @@ struct RaiseLevel {
   Level level = 0;
 };
 
+// Makes its entry a seam. The leader adds it if too few of its voters are named. From level 9.
+struct MarkSeam {};
+
 // Changes nothing. An entry of it settles a vote that was left open.
 struct NoChange {};
 
@@ -221,7 +233,7 @@ using RecordChange =
                  ReleaseWorker, AdmitLife, ReplaceSet, ChangeWitness, RetireWorker, RemoveMachine,
                  RestIds, DeclareLevel, RaiseLevel, ExtendStay, AskLevels, ReportDisk, Settle,
                  Sideline, Absorb, YieldSeat, HandBackWorker, ExpectAbsence, RereadSet,
-                 CountMachine>;
+                 CountMachine, AbandonStay, MarkSeam>;
 
 struct ChangeRefusal {
   enum class Cause : std::uint8_t {

@@ -81,7 +81,7 @@ void fields(auto& io, Is<RecordedWorker> auto& worker) {
     io.random(worker.owner);
     io.number(worker.added);
     io.number(worker.born);
-    io.flags(worker.has_had_set, worker.is_restored);
+    io.flags(worker.has_had_set, worker.is_restored, worker.is_awaited);
     io.number(worker.written_after, 1 << 16);
     if (is_late(worker.moves)) io.number(worker.last_era, kEraLimit);
   }
@@ -96,6 +96,11 @@ void fields(auto& io, Is<Ancestor> auto& ancestor) {
   io.random(ancestor.lineage);
   io.number(ancestor.last);
   io.number(ancestor.absorbed);
+}
+
+void fields(auto& io, Is<Seam> auto& seam) {
+  io.number(seam.entry);
+  io.random(seam.mark);
 }
 
 void fields(auto& io, Is<FleetRecord> auto& record) {
@@ -114,8 +119,10 @@ void fields(auto& io, Is<FleetRecord> auto& record) {
     io.list(record.overruled, kMostAncestors);
     io.list(record.ancestors, kMostAncestors);
     bool has_plan = record.planned_machines != 0;
-    io.flags(record.is_upgraded, has_plan);
+    bool has_seams = !record.seams.empty();
+    io.flags(record.is_upgraded, has_plan, has_seams);
     if (has_plan) io.number(record.planned_machines, kMaxMachines + 1);
+    if (has_seams) io.list(record.seams, kMostSeams);
     io.list(record.ownerless_ids, kMaxWorkers);
   }
   io.list(record.machines, kMaxMachines);
@@ -159,13 +166,13 @@ void fields(auto& io, Is<AddWorker> auto& change) {
 void fields(auto& io, Is<EditMachine> auto& change) {
   io.number(change.revision);
   fields(io, change.machine);
-  if (io.has_format(2)) io.flags(change.dismisses);
+  if (io.has_format(2)) io.flags(change.dismisses, change.loses_state);
 }
 
 void fields(auto& io, Is<EditWorker> auto& change) {
   io.number(change.revision);
   fields(io, change.worker);
-  io.flags(change.takes_over);
+  io.flags(change.takes_over, change.is_awaited);
 }
 
 void fields(auto& io, Is<AdmittedMachine> auto& machine) {
@@ -178,6 +185,13 @@ void fields(auto& io, Is<ReleaseWorker> auto& change) {
   io.number(change.moves);
   fields(io, change.holder);
 }
+
+void fields(auto& io, Is<AbandonStay> auto& change) {
+  io.number(change.worker, kMaxWorkers);
+  io.number(change.moves);
+}
+
+void fields(auto& /*io*/, Is<MarkSeam> auto& /*change*/) {}
 
 void fields(auto& io, Is<ExtendStay> auto& change) {
   io.number(change.worker, kMaxWorkers);
@@ -341,7 +355,9 @@ void fields(auto& io, Is<Position> auto& position) {
   io.random(position.mark);
   fields(io, position.origin);
   io.list(position.overruled, kMostAncestors);
-  io.flags(position.vouches);
+  bool has_seams = !position.seams.empty();
+  io.flags(position.vouches, has_seams);
+  if (has_seams) io.list(position.seams, kMostSeams);
 }
 
 void fields(auto& io, Is<Pull> auto& pull) {

@@ -4,6 +4,15 @@
 
 namespace hearsay {
 
+bool FleetRecord::may_lack_entries_of(const RecordedMachine& machine) const {
+  const auto admitted = [&](MachineId id) { return machines.find(id)->admitted; };
+  return machine.admitted != 0 && !machine.written_off && !machine.removed &&
+         std::ranges::any_of(witnesses, [&](MachineId id) {
+           return admitted(id) > machine.admitted &&
+                  2 * std::ranges::count(witnesses, admitted(id), admitted) > std::ssize(witnesses);
+         });
+}
+
 bool FleetRecord::is_named(MachineId machine, const MachineLife& life) const {
   const RecordedMachine* found = machines.find(machine);
   return found != nullptr && found->admitted != 0 && found->life == life;

@@ -7,6 +7,7 @@
 
 #include "base/levels.hpp"
 #include "protocol/common/machine_list.hpp"
+#include "protocol/common/seams.hpp"
 #include "protocol/record/owner.hpp"
 #include "protocol/record/roll.hpp"
 
@@ -93,6 +94,8 @@ struct RecordedWorker : WorkerEntry {
   // history.
   bool has_had_set = false;
   bool is_restored = false;  // A recovery had lost it.
+  // A process has applied for this stay, and is not known to have gone without starting it.
+  bool is_awaited = false;
   // The recoveries before the last version that its sets were let save. After one, a set gets no
   // writer until it publishes.
   std::uint16_t written_after = 0;
@@ -140,6 +143,7 @@ struct FleetRecord {
   Origin origin;
   std::vector<Origin> overruled;  // A recovery has put this record in the place of theirs.
   std::vector<Ancestor> ancestors;
+  std::vector<Seam> seams;   // From level 9.
   bool is_upgraded = false;  // The fleet ran under a release that had no record.
   // No worker has these, but copies from then do, so they are kept for a file's workers. In order.
   std::vector<WorkerId> ownerless_ids;
@@ -160,6 +164,10 @@ struct FleetRecord {
   // follows that with a quarter's play, so that a passing excess or lack changes no shape.
   std::size_t planned_machines = 0;
 
+  [[nodiscard]] Branch branch() const { return {entry / kLineageSpan, entry, seams}; }
+  // Whether most witnesses have booted together, perhaps from backups, since that machine did. It
+  // may then have entries that this record lacks.
+  [[nodiscard]] bool may_lack_entries_of(const RecordedMachine& machine) const;
   // Whether an answer from that life comes from a machine that has forgotten nothing.
   [[nodiscard]] bool is_named(MachineId machine, const MachineLife& life) const;
   // The same for a member of a set, whose life must be older than the term.

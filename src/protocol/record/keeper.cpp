@@ -1,6 +1,7 @@
 #include "protocol/record/keeper.hpp"
 
 #include "base/error.hpp"
+#include "protocol/record/given_record.hpp"
 #include "protocol/record/lost_changes.hpp"
 
 namespace hearsay::consensus {
@@ -36,6 +37,9 @@ bool Keeper::is_replaced() const {
 void Keeper::propose(RecordChange change, Time deadline, Done done) {
   if (auto* addition = std::get_if<AddMachine>(&change))
     addition->is_uncounted = current().level >= kLevel8 && !world_.hears_most();
+  if (auto* edit = std::get_if<EditMachine>(&change))
+    edit->loses_state &= current().level >= kLevel9;
+  if (auto* edit = std::get_if<EditWorker>(&change)) edit->is_awaited &= current().level >= kLevel9;
   petitions_.add(std::move(change), deadline, std::move(done));
   wake();
 }
@@ -308,8 +312,9 @@ void Keeper::replace(FleetRecord record) {
 void Keeper::take_arrival() {
   auto [record, entries] = spreading_.take_arrival();
   if (record && outranks(position_of(*record), current())) {
-    if (const RecordedWorker* worker = find_outranked(current(), *record)) {
-      endangered_worker_ = worker->name;
+    if (Result<> safe = check_may_follow(current(), *record, file_.are_copies_vouched_for());
+        !safe) {
+      conflict_ = std::move(safe.error());
       return;
     }
     replace(std::move(*record));

@@ -31,9 +31,9 @@ class Keeper final : public RecordService {
 
   // The record has admitted a later life of this machine, so this one must stop.
   [[nodiscard]] bool is_replaced() const;
-  // Unless it is empty, this disk's copies could bury what that worker has saved since the fleet
-  // was founded again. So this machine does not follow the record, and must stop.
-  [[nodiscard]] const std::string& endangered_worker() const { return endangered_worker_; }
+  // If there is one, this disk's copies could bury what a worker has saved in another history. So
+  // this machine does not follow that record, and must stop.
+  [[nodiscard]] const std::optional<Error>& conflict() const { return conflict_; }
   // Whether the fleet may have outgrown the one or two witnesses that this disk and file show.
   [[nodiscard]] bool doubts_fleets_size() const;
   // Whether those have all booted, and this machine's file shows that it has not.
@@ -126,7 +126,7 @@ class Keeper final : public RecordService {
   Seats seats_{world_, history_.record()};
   Past past_{world_, *this, file_};
   std::deque<Listener> listeners_;
-  std::string endangered_worker_;
+  std::optional<Error> conflict_;
   std::uint16_t reuses_ = 0;  // Of this machine's id, when the agent started.
   bool is_due_ = true;
   Time started_at_ = world_.now();

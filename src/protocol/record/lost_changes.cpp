@@ -1,5 +1,7 @@
 #include "protocol/record/lost_changes.hpp"
 
+#include <ranges>
+
 namespace hearsay::consensus {
 namespace {
 
@@ -9,6 +11,24 @@ std::optional<Ancestor> lineage_around(const FleetRecord& record, EntryNumber en
   if (has_it(record.entry)) return Ancestor{record.lineage, record.entry};
   const auto found = std::ranges::find_if(record.ancestors, has_it, &Ancestor::last);
   return found != record.ancestors.end() ? std::optional(*found) : std::nullopt;
+}
+
+// The last lineage that two records have both been in, by the last entry that each has of it.
+struct Fork {
+  EntryNumber one = 0;
+  EntryNumber other = 0;
+};
+
+std::optional<Fork> fork_of(const FleetRecord& one, const FleetRecord& other) {
+  const auto shared = [&](const Ancestor& own) -> std::optional<Fork> {
+    const std::optional<Ancestor> same = lineage_around(other, own.last);
+    if (!same || same->lineage != own.lineage) return std::nullopt;
+    return Fork{own.last, same->last};
+  };
+  std::optional<Fork> fork = shared({one.lineage, one.entry});
+  for (auto next = one.ancestors.rbegin(); !fork && next != one.ancestors.rend(); ++next)
+    fork = shared(*next);
+  return fork;
 }
 
 // What one record shows of the machines and workers of another.
@@ -53,9 +73,16 @@ class Evidence {
     return own && others && (own->lineage != others->lineage || entry > own->last);
   }
 
+  // Whether that worker of this record may have saved in a lineage that the other has not been in.
+  // Two recoveries from one backup have the same count, so the other's own count says nothing.
+  [[nodiscard]] bool has_saved_since(const RecordedWorker& worker) const {
+    return worker.written_after > short_count_of_recoveries(fork_ ? fork_->other : other_.entry);
+  }
+
  private:
   const FleetRecord& record_;
   const FleetRecord& other_;
+  std::optional<Fork> fork_ = fork_of(record_, other_);
   std::map<Owner, WorkerId> moved_ids_;  // Of those that the other lacks, or has elsewhere.
 };
 
@@ -64,14 +91,9 @@ bool has_lost_stay(const RecordedWorker& worker, const Evidence& recovered) {
   return worker.moves > worker.first_moves && recovered.lacks(worker.revision);
 }
 
-// Since the recovery that superseded `old`.
-bool has_saved_since(const RecordedWorker& worker, const FleetRecord& old) {
-  return worker.written_after > short_count_of_recoveries(old.entry);
-}
-
-bool is_overtaken(const RecordedWorker& worker, const FleetRecord& old, const Evidence& recovered) {
+bool is_overtaken(const RecordedWorker& worker, const Evidence& recovered) {
   const RecordedWorker* kept = recovered.find(worker);
-  return kept != nullptr && has_saved_since(*kept, old) && has_lost_stay(worker, recovered);
+  return kept != nullptr && recovered.has_saved_since(*kept) && has_lost_stay(worker, recovered);
 }
 
 class Salvage {
@@ -129,7 +151,7 @@ class Salvage {
       return;
     }
     const bool moves_again = home != nullptr && !home->retired && worker.moves > kept.moves &&
-                             !is_overtaken(worker, old_, now_);
+                             !is_overtaken(worker, now_);
     EditWorker edit{kept.revision, kept.as_listed()};
     edit.worker.moves = moves_again ? worker.moves : worker.next_moves();
     if (moves_again) edit.worker.machine = home->id;
@@ -138,8 +160,8 @@ class Salvage {
 
   // Whether the fleet had retired it, and it has saved nothing since the recovery.
   [[nodiscard]] bool is_undead(const RecordedWorker& worker) const {
-    return worker.joined && worker.set.size == 0 && old_.origin == recovered_.origin &&
-           then_.shows_end_of(worker);
+    return worker.joined && worker.set.size == 0 && !now_.has_saved_since(worker) &&
+           old_.origin == recovered_.origin && then_.shows_end_of(worker);
   }
 
   // Whether it is an earlier owner of the lost worker's name, or only stands in for that worker, as
@@ -236,7 +258,7 @@ std::vector<RecordChange> sets_to_reread(const FleetRecord& old, const FleetReco
   for (const RecordedWorker& worker : old.workers) {
     const RecordedWorker* kept =
         old.includes(worker.set, then->id) ? evidence.find(worker) : nullptr;
-    if (kept == nullptr || has_saved_since(*kept, old)) continue;
+    if (kept == nullptr || evidence.has_saved_since(*kept)) continue;
     if (const RereadSet change{kept->id, kept->set.term, self}; !refusal_of(recovered, change))
       changes.emplace_back(change);
   }
@@ -254,7 +276,7 @@ std::vector<LostStays> overtaken_stays(const FleetRecord& old, const FleetRecord
   if (old.origin != recovered.origin) return all;
   const Evidence evidence(recovered, old);
   for (const RecordedWorker& worker : old.workers) {
-    if (!is_overtaken(worker, old, evidence)) continue;
+    if (!is_overtaken(worker, evidence)) continue;
     all.push_back({evidence.find(worker)->id, first_incarnation_of(worker.first_moves + 1),
                    first_incarnation_of(worker.next_moves())});
   }
@@ -282,6 +304,29 @@ const RecordedWorker* find_outranked(const FleetRecord& old, const FleetRecord& 
     // Sets prove nothing: a recovery can lack one, and an unsaved version needs none.
     if (same == nullptr || same->retired) continue;
     if (could_outrank(worker.moves, *same)) return same;
+  }
+  return nullptr;
+}
+
+const RecordedWorker* find_contested(const FleetRecord& old, const FleetRecord& later) {
+  const std::optional<Fork> fork = fork_of(old, later);
+  if (old.entry == 0 || old.lineage == later.lineage || !fork) return nullptr;
+  const EntryNumber both = std::min(fork->one, fork->other);
+  const std::optional<Seam> last = last_seam_by(later.seams, both);
+  if (last && last == last_seam_by(old.seams, both)) return nullptr;
+  // They agree up to their last common seam at least.
+  const auto common = std::ranges::find_first_of(old.seams | std::views::reverse, later.seams);
+  const EntryNumber agreed = common != old.seams.rend() ? common->entry : 0;
+  const Evidence then(old, later);
+  const Evidence now(later, old);
+  for (const RecordedWorker& worker : later.workers) {
+    if (worker.retired || !worker.has_had_set || now.has_saved_since(worker)) continue;
+    const RecordedWorker* same = then.find(worker);
+    if (then.shows_end_of(worker)) return &worker;
+    if (same == nullptr || same->moves == same->first_moves || same->revision <= agreed) continue;
+    const bool is_same_stay = same->revision == worker.revision && same->moves == worker.moves &&
+                              same->machine == worker.machine;
+    if (!is_same_stay) return &worker;
   }
   return nullptr;
 }

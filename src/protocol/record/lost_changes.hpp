@@ -28,7 +28,10 @@ std::vector<LostStays> overtaken_stays(const FleetRecord& old, const FleetRecord
 // Two foundings count moves apart, and stamps rank by those. Returns a worker that may have saved
 // under `later`, and whose older copies from the time of `old` could pass for newer ones, or null.
 const RecordedWorker* find_outranked(const FleetRecord& old, const FleetRecord& later);
-// The same for one version, which another founding made after so many moves.
+// The same where `later` was recovered from another branch than that of `old`. The worker may have
+// saved on both, and only the operator knows which to keep.
+const RecordedWorker* find_contested(const FleetRecord& old, const FleetRecord& later);
+// As `find_outranked`, for one version, which another founding made after so many moves.
 bool could_outrank(Moves old_moves, const RecordedWorker& worker);
 // Whether that is above every incarnation of the worker's present stay.
 bool is_beyond(Incarnation incarnation, const RecordedWorker& worker);

@@ -101,6 +101,8 @@ void Proposer::choose_value() {
         entry->proposals.push_back({.change = RaiseLevel{++level}});
       entry->proposals.push_back({.change = founding()});
     }
+    if (record_.level >= kLevel9 && !are_most_named(record_, round_->voices))
+      entry->proposals.push_back({.change = MarkSeam()});
     // At once, since until then each entry may need every witness.
     for (const auto& [witness, voice] : round_->voices) {
       if (!record_.is_named(witness, voice.life))

@@ -66,6 +66,10 @@ bool are_enough(const FleetRecord& record, const Voices& voices, const MachineLi
          (2 * count.empty <= all || (count.empty < std::min(kSetSize, all) && !may_be_replaced));
 }
 
+bool are_most_named(const FleetRecord& record, const Voices& voices) {
+  return 2 * count_voices(record, voices, {}).named > record.witnesses.size();
+}
+
 const RecordedMachine* seat_claimant(const FleetRecord& record) {
   const auto found = std::ranges::find_if(record.machines, &RecordedMachine::may_claim_seat);
   return found != record.machines.end() ? &*found : nullptr;

@@ -21,6 +21,9 @@ using Voices = std::map<MachineId, Voice>;
 bool are_enough(const FleetRecord& record, const Voices& voices,
                 const MachineList& written_off = {}, bool adds_machine = false);
 
+// If so, they are enough however many disks are lost.
+bool are_most_named(const FleetRecord& record, const Voices& voices);
+
 // A machine that `may_claim_seat`, if there is one. The fleet must not grow meanwhile.
 const RecordedMachine* seat_claimant(const FleetRecord& record);
 // How many are not written off.

@@ -43,9 +43,9 @@ bool RecordCarrier::is_in_doubt() const {
 }
 
 // The next agent makes the run folder afresh, since a mailbox may have the same state as the disk.
-void RecordCarrier::stay_out(const std::string& worker) {
+void RecordCarrier::stay_out(Error reason) {
   context_.view.header->superseded.store(1);
-  context_.failure = consensus::disk_that_outranks(worker);
+  context_.failure = std::move(reason);
   stays_out_ = true;
 }
 
@@ -68,7 +68,7 @@ void RecordCarrier::follow_founding(const FleetRecord& record) {
       const RecordedWorker* same = record.workers.find(worker.name);
       if (same != nullptr && !same->retired && consensus::could_outrank(worker.moves, *same) &&
           has_lived_here(worker))
-        return stay_out(worker.name);
+        return stay_out(consensus::disk_that_outranks(worker.name));
     }
   }
   if (record.entry != 0) {
@@ -80,7 +80,7 @@ void RecordCarrier::follow_founding(const FleetRecord& record) {
 
 void RecordCarrier::update() {
   keeper_->update();
-  if (const std::string& worker = keeper_->endangered_worker(); !worker.empty()) stay_out(worker);
+  if (const std::optional<Error>& conflict = keeper_->conflict()) stay_out(*conflict);
   context_.may_lack_members =
       context_.furthest_entry == 0 || is_in_doubt() ||
       (!context_.ready() && context_.now - context_.started_at > kLongestUsualBoot);
@@ -98,6 +98,7 @@ void RecordCarrier::follow() {
   inventory().live().rested =
       std::min(std::max(inventory().live().rested, record.rested), context_.furthest_entry);
   follow_founding(record);
+  context_.branch = record.branch();
   MachineList uncounted;
   for (const RecordedMachine& machine : record.machines) {
     if (machine.is_uncounted && !machine.retired) uncounted.insert(machine.id);
@@ -177,6 +178,7 @@ void RecordCarrier::on_tidings(const Link& link, Reader& in) {
       consensus::take_tidings(source, in.rest(), context_.now);
   if (const auto* position = tidings ? std::get_if<consensus::Position>(&*tidings) : nullptr) {
     source.founding = position->origin.lineage;
+    source.branch = position->branch();
     // Its greeting may have named an entry that no disk has any more.
     if (position->vouches)
       context_.vouched_entry = std::min(context_.vouched_entry, position->entry);

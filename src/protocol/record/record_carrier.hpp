@@ -52,7 +52,7 @@ class RecordCarrier final : consensus::Surroundings {
   void follow();
   [[nodiscard]] bool has_lived_here(const WorkerEntry& worker) const;
   void follow_founding(const FleetRecord& record);
-  void stay_out(const std::string& worker);
+  void stay_out(Error reason);
 
   [[nodiscard]] MachineId self() const override { return context_.self; }
   [[nodiscard]] const RecordTuning& tuning() const override { return context_.tuning.record; }

@@ -229,7 +229,9 @@ void RecordFile::check() {
 }
 
 void RecordFile::write() {
-  const std::uint32_t format = record_.level >= kLevel8 ? kNewestFileFormat : kRecordFormat;
+  const std::uint32_t format = record_.level >= kLevel9   ? kNewestFileFormat
+                               : record_.level >= kLevel8 ? kLevel8FileFormat
+                                                          : kRecordFormat;
   needs_snapshot_ |= std::exchange(format_, format) != format;
   const bool is_whole = std::exchange(needs_snapshot_, false) || tail_room_ == 0;
   Buffer out;

@@ -6,9 +6,10 @@
 
 namespace hearsay::consensus {
 
-// Of a file whose record is past level 7. An agent of that level would take its items for damage,
-// and replace it.
-inline constexpr std::uint32_t kNewestFileFormat = 3;
+// Each level has its own. An agent of an earlier one would take the file's items for damage, and
+// replace it.
+inline constexpr std::uint32_t kLevel8FileFormat = 3;
+inline constexpr std::uint32_t kNewestFileFormat = 4;
 
 // What a witness has said about the entry after its record.
 struct Pledge {

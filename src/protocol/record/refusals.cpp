@@ -3,6 +3,7 @@
 
 #include "ipc/view.hpp"
 #include "protocol/record/changes.hpp"
+#include "protocol/record/write_offs.hpp"
 
 namespace hearsay {
 namespace {
@@ -147,6 +148,11 @@ Verdict check(const FleetRecord& record, const EditMachine& change) {
     return refuse(invalid, "machine {} still has workers: move or retire them first", old.name);
   if (machine.retired && !old.retired && record.machines_in_service == 1)
     return refuse(invalid, "machine {} is the fleet's last", old.name);
+  // Each agent holds such a write-off back, but two that wait at once may each leave a copy.
+  if (machine.written_off && !old.written_off && !change.loses_state && record.level >= kLevel9) {
+    if (std::optional<std::string> loss = loss_by_write_off(record, old.id))
+      return ChangeRefusal{outdated, std::move(*loss)};
+  }
   return check_fields(machine);
 }
 
@@ -237,6 +243,18 @@ Verdict check(const FleetRecord& record, const ReleaseWorker& change) {
   if (worker.moves != change.moves || worker.held_by != change.holder.id)
     return refuse(outdated, "worker {} was moved or released meanwhile", worker.name);
   return check_life(record, change.holder);
+}
+
+Verdict check(const FleetRecord& record, const AbandonStay& change) {
+  if (Verdict refusal = check_in_service(record.workers, change.worker)) return refusal;
+  const RecordedWorker& worker = *record.workers.find(change.worker);
+  if (worker.moves == change.moves) return {};
+  return refuse(outdated, "worker {} has moved", worker.name);
+}
+
+Verdict check(const FleetRecord& record, const MarkSeam& /*change*/) {
+  if (record.level >= kLevel9) return {};
+  return refuse(invalid, "the fleet is at level {}", record.level);
 }
 
 Verdict check(const FleetRecord& record, const ExtendStay& change) {

@@ -45,7 +45,8 @@ bool is_another_branch(const FleetRecord& record, const FleetRecord& later) {
             worker.set != own->set);
   };
   return later.lineage == record.lineage && later.entry > record.entry &&
-         (std::ranges::any_of(later.machines, machine_differs) ||
+         (later.branch().is_rival_of(record.branch()) ||
+          std::ranges::any_of(later.machines, machine_differs) ||
           std::ranges::any_of(later.workers, worker_differs));
 }
 
@@ -212,7 +213,7 @@ void Spreading::pull() {
   for (auto& [link, neighbour] : neighbours_) {
     const Position& there = neighbour.position;
     if (record_.entry != 0 && there.entry != 0 && are_peers(there, position_of(record_)) &&
-        (there.lineage != record_.lineage ||
+        (there.lineage != record_.lineage || there.branch().is_rival_of(record_.branch()) ||
          (there.entry == record_.entry && there.mark != record_.mark)))
       note_rival(neighbour);
     if (is_source(neighbour) && !(is_pulling_ && link == source_)) sources.push_back(link);

@@ -79,10 +79,14 @@ struct Position {
   Origin origin = {};
   std::vector<Origin> overruled = {};
   bool vouches = false;  // As `Keeper::vouches_for_size` says, and the sender has an era.
+  std::vector<Seam> seams = {};
+
+  [[nodiscard]] Branch branch() const { return {entry / kLineageSpan, entry, seams}; }
 };
 
 inline Position position_of(const FleetRecord& record) {
-  return {record.entry, record.lineage, record.mark, record.origin, record.overruled};
+  return {record.entry,     record.lineage, record.mark, record.origin,
+          record.overruled, false,          record.seams};
 }
 
 // Asks for one piece, which is `Entries` or a `Part`.

@@ -16,6 +16,13 @@ bool has_saved_in_lineage(const FleetRecord& record, const RecordedWorker& worke
   return worker.has_had_set && worker.written_after >= short_count_of_recoveries(record.entry);
 }
 
+// Whether a lineage that a recovery has ended may have branched after that entry.
+bool may_have_branched(const FleetRecord& record, EntryNumber after) {
+  return std::ranges::any_of(record.seams, [&](const Seam& seam) {
+    return seam.entry > after && seam.entry / kLineageSpan < record.entry / kLineageSpan;
+  });
+}
+
 }  // namespace
 
 void StrangeCopies::raise_moves(const RecordedWorker& worker, Incarnation above) {
@@ -45,13 +52,18 @@ void StrangeCopies::ask_operator(std::string_view whose) {
 // A copy that this agent took came with a record that has its stay, or soon will.
 void StrangeCopies::look_at(const auto& versions) {
   const FleetRecord& record = record_.current();
-  const Doubt doubt = before_scan_.value_or(Doubt{record.lineage, record.origin});
+  Doubt doubt = before_scan_.value_or(Doubt{record.lineage, record.origin, record.entry});
+  if (record_.provenance() == Provenance::none) doubt.entry = 0;
   const bool doubts_all = record_.provenance() == Provenance::none ||
                           (doubt.lineage != 0 && doubt.origin != record.origin);
   for (const auto& [key, version] : versions) {
     if (version.stored_at != kLongAgo || !version.written.is_of_later_stay()) continue;
     const RecordedWorker* worker = record.workers.find(key.first);
-    if ((doubts_all && names_no_history(version.written)) ||
+    // The record that lay beside it may have lacked its stay, though this one has a twin of that.
+    const bool may_be_twin = worker != nullptr && worker->set.is_scattered() &&
+                             worker->revision > doubt.entry &&
+                             may_have_branched(record, doubt.entry);
+    if ((doubts_all && names_no_history(version.written)) || may_be_twin ||
         (worker != nullptr && consensus::is_beyond(key.second, *worker)))
       doubts_.try_emplace(key, doubt);
   }
@@ -78,8 +90,10 @@ bool StrangeCopies::vet(Store::Key key, Doubt& doubt) {
   if (worker == nullptr || worker->retired) return awaits_record;
   const bool is_unknown =
       names_no_history(version->written) && record_.provenance() != Provenance::word;
-  if (is_unknown && consensus::could_outrank_a_save(incarnation, *worker) &&
-      may_bury(doubt, *worker)) {
+  const bool may_be_of_branch = record_.provenance() != Provenance::word && worker->has_had_set &&
+                                may_have_branched(record, doubt.entry);
+  if (may_be_of_branch || (is_unknown && consensus::could_outrank_a_save(incarnation, *worker) &&
+                           may_bury(doubt, *worker))) {
     ask_operator(worker->name);
     return true;
   }

@@ -24,6 +24,7 @@ class StrangeCopies {
   struct Doubt {
     std::uint64_t lineage = 0;
     Origin origin;
+    EntryNumber entry = 0;
     RecordService::Question asked = 0;
   };
 
@@ -39,7 +40,8 @@ class StrangeCopies {
   Store& store_;
   std::map<Store::Key, Doubt> doubts_;
   // The scan may end only after the record that lay beside the copies has been replaced.
-  std::optional<Doubt> before_scan_ = Doubt{record_.current().lineage, record_.current().origin};
+  std::optional<Doubt> before_scan_ =
+      Doubt{record_.current().lineage, record_.current().origin, record_.current().entry};
   bool has_seen_all_ = false;  // Of the file.
   std::set<WorkerId> raising_;
   Time raise_at_ = kLongAgo;

@@ -216,7 +216,7 @@ void Estate::write_off_the_dead() {
         record_.witnesses.contains(id) && !member.agent()->record().hears_enough_witnesses();
     if (!stops_record && !is_needed_by_a_set(id)) continue;
     EditMachine edit = retirement_of(*record_.machines.find(id));
-    edit.machine.written_off = true;
+    edit.machine.written_off = edit.loses_state = true;
     member.agent()->use_record(
         [&](RecordService& record) { record.propose(edit, member.now() + kSecond, {}); });
   }

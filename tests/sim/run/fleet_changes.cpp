@@ -18,6 +18,9 @@ Moves next_moves(const WorkerEntry& worker, Time now) {
 constexpr Time kAdviceDue = 8 * kSecond;
 constexpr Time kLookEvery = 20 * kMillisecond;
 
+// The machine has been scrapped, so no wait could bring its copies back.
+void give_up(MachineEntry& machine) { machine.written_off = machine.loses_state = true; }
+
 }  // namespace
 
 void Faults::deliver(Computer& computer, const Fleet& file) {
@@ -328,7 +331,7 @@ void Faults::scrap_by(Computer& computer, Time retired_at, Time deadline,
   // machine off while others are away.
   if (!is_safe && random_.one_in(2)) {
     timeline_.trace("m{} is written off", computer.machine());
-    cluster_.fleet.machines[computer.machine()].written_off = true;
+    give_up(cluster_.fleet.machines[computer.machine()]);
     return publish(then);
   }
   gone_[computer.machine()] = {retired_at, is_safe ? std::min(kSetSize, members + 1) : 0};
@@ -345,7 +348,7 @@ bool Faults::write_off(const std::function<bool(MachineId)>& is_meant) {
     if (!may_be_missed(gone))
       violate("lost state", "m{} is missed, though it was safe to stop", machine);
     timeline_.trace("m{} is written off", machine);
-    cluster_.fleet.machines[machine].written_off = true;
+    give_up(cluster_.fleet.machines[machine]);
   }
   if (std::erase_if(gone_, is_missed) == 0) return false;
   written_off_at_ = timeline_.now();
