@@ -144,8 +144,7 @@ TEST_F(NextOwner, IsNotTheSenderOfTheLastOnesSlowMessages) {
   for (int count = 0; count < 80; ++count, rig.run_for(100 * kMillisecond))
     ASSERT_TRUE(rig.send(column, 0, {}));
   replace_by("new", 2);
-  // So old a message is seen to be read up to a second late, and a report takes three more.
-  for (int count = 0; count < 80; ++count, rig.run_for(75 * kMillisecond))
+  for (int count = 0; count < 80; ++count, rig.run_for(50 * kMillisecond))
     ASSERT_TRUE(rig.receive(0));
   ASSERT_EQ(health_on(4).slow.size(), 1U);
   EXPECT_EQ(health_on(4).slow[0].sender, column);
