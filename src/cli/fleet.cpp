@@ -397,6 +397,10 @@ Exit check(const Options& options) {
           check_each_machine(fleet, std::bind_front(check_side_tracks, std::cref(fleet)));
       !fits)
     warn("there is no room for urgent messages or requests: " + fits.error().detail);
+  if (const Result<> fits =
+          check_each_machine(fleet, std::bind_front(check_logs, std::cref(fleet)));
+      !fits)
+    warn("there is no room for logs: " + fits.error().detail);
   if (options.previous) {
     if (options.previous->empty()) throw Failure(Exit::usage, "--after needs the name of a file");
     // Its relative paths meant what they would mean in this file's place.

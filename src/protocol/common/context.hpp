@@ -10,6 +10,27 @@
 
 namespace hearsay {
 
+// What the open logs take. One that closes still counts for a while, so that no worker that joins
+// takes the room which a restarted writer needs.
+class LogsInUse {
+ public:
+  void note(std::size_t bytes, Time now) {
+    if (bytes < bytes_) {
+      earlier_ = bytes_at(now);
+      fell_at_ = now;
+    }
+    bytes_ = bytes;
+  }
+  [[nodiscard]] std::size_t bytes_at(Time now) const {
+    return now - fell_at_ < 60 * kSecond ? std::max(bytes_, earlier_) : bytes_;
+  }
+
+ private:
+  std::size_t bytes_ = 0;
+  std::size_t earlier_ = 0;
+  Time fell_at_ = 0;
+};
+
 struct Context : MachineContext {
   Context(Host& the_host, Fleet the_fleet, MachineId machine, const MemoryPlan& the_plan,
           View the_view, std::uint64_t seed, Time start, const Tuning& the_tuning = {})
@@ -25,6 +46,7 @@ struct Context : MachineContext {
   std::size_t outcome_pages = 0;      // How many of the plan's are in use.
   std::size_t contacts_lent = 0;      // Likewise.
   bool has_pressed_contacts = false;  // Some port's may be, as in `Contacts::is_pressed`.
+  LogsInUse logs_in_use;
   ReadWindows read_windows;
   View view;
   Wakefulness awake{now};   // Of this process.

@@ -57,6 +57,13 @@ inline constexpr std::size_t kLeastContactPool = 3072;
 inline constexpr std::size_t kWaitingChannelBytes = 136;
 // Segments that wait for the agent. With less, the start of a load overflows it.
 inline constexpr std::size_t kAmpleBacklogBytes = 4 * kMiB;
+// A ring, and a desk at which its worker reads what it goes on from.
+inline constexpr std::size_t kLogFloorBytes = 2 * kMostAreaPages * kPageBytes;
+// This makes the stretches of logs 32 pages long.
+inline constexpr std::size_t kStretchFloorBytes = 1536 * kKiB;
+// For the pieces that a stall leaves out of order: from each machine, and in all.
+inline constexpr std::size_t kReassemblyFloorForEach = 64 * kKiB;
+inline constexpr std::size_t kMostReassemblyFloor = 3 * kMiB;
 // A side track is sure of this many. It takes more only while it needs them.
 inline constexpr std::size_t kSideContactPool = 384;
 // A block, with its ticket, its place in the ring and its link.
@@ -177,6 +184,20 @@ struct AgentParts {
   }
 };
 
+// What is set aside before any comfort, whether or not it is used.
+struct SetAside {
+  bool has_log = false;
+  // Of that log's floor in a worker. Its send blocks give way for any rest.
+  std::size_t worker_log_bytes = 0;
+  // And in the agent. The allowance for the process itself covers any rest.
+  std::size_t log_bytes = 0;
+  std::size_t stretch_bytes = 0;
+  std::size_t reassembly_bytes = 0;  // Beyond the least of that budget.
+  std::size_t from_references = 0;   // Idle ones, which pay for so much of the two.
+
+  [[nodiscard]] std::size_t heap() const { return stretch_bytes * 5 / 4 + 2 * reassembly_bytes; }
+};
+
 // What a machine needs at most, if its shared memory has a given geometry.
 class Costs {
  public:
@@ -194,8 +215,7 @@ class Costs {
         machines_(census.machines),
         links_(census.links),
         has_side_tracks_(fixed != nullptr && fixed->has_side_tracks) {
-    while (kind == Mailboxes::lean && fixed == nullptr && drop_desk()) {
-    }
+    if (kind == Mailboxes::lean && fixed == nullptr) keep_desks(kLeastDesks);
   }
 
   // From now on, buffers must have room for rows of this many columns, however few there are yet.
@@ -212,7 +232,13 @@ class Costs {
   void spend_references(std::size_t bytes) { spent_references_ += bytes; }
   // The arena gets so much more than any geometry says. Workers map no more for it.
   void add_to_arena(std::size_t bytes) { added_to_arena_ = bytes; }
-  bool drop_desk() { return state_.drop_desk(); }
+  bool drop_desk() { return state_.drop_desk(kLeastDesks); }
+  void keep_desks(std::size_t most) {
+    while (state_.drop_desk(most)) {
+    }
+  }
+  [[nodiscard]] SetAside& floors() { return floors_; }
+  [[nodiscard]] const SetAside& floors() const { return floors_; }
   void commit(const Commitments& commitments) {
     residents_ += commitments.departed;
     extents_ = commitments.send_extents;
@@ -227,7 +253,7 @@ class Costs {
     const std::size_t most_blocks = std::max<std::size_t>(
         geometry.send_blocks, extents_.empty() ? 0 : std::ranges::max(extents_));
     const std::size_t running =
-        state_.worker_bytes() + (log_bytes_ != 0 ? kWorkerLogBytes : 0) +
+        state_.worker_bytes() + (log_bytes_ != 0 ? kWorkerLogBytes : floors_.worker_log_bytes) +
         mailbox(geometry, columns) - geometry.overflow_bytes + mapped_view(geometry, columns) -
         untouched_ + columns * kWorkerColumnBytes + most_blocks * kWorkerBlockBytes +
         (most_side_growth_ + to_lend_) * kContactBytes +
@@ -261,10 +287,9 @@ class Costs {
             .residents = residents_ * heap + windows * geometry.read_window_bytes() +
                          blocks_owed * kResidentBlockBytes +
                          (side_growth_ + to_lend_) * kResidentContactBytes,
-            .state = state_.agent_bytes(columns) + log_bytes_ +
-                     (log_bytes_ != 0 ? LogRoom::kHeaderBytes : 0),
+            .state = state_.agent_bytes(columns) + log_room(),
             .references = least_references(columns),
-            .buffers = 6 * least_buffer(columns)};
+            .buffers = 6 * least_buffer(columns) + floors_.heap()};
   }
   [[nodiscard]] std::size_t agent(const Geometry& geometry, std::size_t columns) const {
     return agent_parts(geometry, columns).total();
@@ -287,7 +312,7 @@ class Costs {
     return room_under((16 + Comforts().bases) * Reference::bytes_for(blocks) +
                           2 * links_ * (Reference::bytes_for(kept) + kept * sizeof(Highs)) +
                           std::max(needed, room_under(ample, further_tables(columns))),
-                      spent_references_);
+                      spent_references_ + floors_.from_references);
   }
   // What no row can take of that, where streams keep none. There is still room for the highs of
   // each resident's rows and of as many samples, even if no two are alike.
@@ -393,6 +418,10 @@ class Costs {
   [[nodiscard]] const Sizing& sizing() const { return sizing_; }
 
  private:
+  [[nodiscard]] std::size_t log_room() const {
+    if (floors_.has_log) return floors_.log_bytes + room_under(log_bytes_, kLogFloorBytes);
+    return log_bytes_ != 0 ? log_bytes_ + LogRoom::kHeaderBytes : 0;
+  }
   [[nodiscard]] std::size_t further_tables(std::size_t columns) const {
     return room_under(columns, kUsualColumns) * kFurtherColumnBytes +
            room_under(machines_, kUsualMachines) * kFurtherMachineBytes;
@@ -435,6 +464,7 @@ class Costs {
   std::size_t side_growth_ = 0;
   std::size_t most_side_growth_ = 0;
   std::size_t log_bytes_ = 0;
+  SetAside floors_;
   std::size_t row_columns_ = 0;
   std::size_t groups_limit_ = kLeastGroupsLimit;
   std::size_t added_to_arena_ = 0;

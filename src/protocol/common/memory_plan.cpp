@@ -19,9 +19,10 @@ std::size_t workers_of(const Fleet& fleet, MachineId machine) {
 // columns, ordinary growth never has to wait for that.
 std::size_t with_headroom(std::size_t columns) { return columns + columns / 8 + kColumnsAhead; }
 
+constexpr std::uint32_t kFewBlocks = 256;
+
 // The roomiest geometry that fits, with headroom if that can be had.
 Geometry choose_geometry(const Settings& settings, const Costs& costs, std::size_t columns) {
-  constexpr std::uint32_t kFewBlocks = 256;
   // As near to a modest send buffer as fits.
   const std::uint32_t fewest_blocks = least_geometry(costs.sizing(), columns).send_blocks;
   Geometry least = modest_geometry(costs.sizing(), columns);
@@ -79,10 +80,55 @@ bool fits_block_at(const Costs& costs, std::size_t column) {
 }
 
 // A whole number of blocks, which holds `columns` at least.
-std::size_t most_columns(const Costs& costs, std::size_t columns) {
+std::size_t most_columns(Costs costs, std::size_t columns) {
+  // An id cannot be refused, so floors give way to it.
+  costs.floors() = {};
+  costs.allow_rows_of(0);
   std::size_t most = std::max<std::size_t>(blocks_for(columns), 1) * kBlockCells;
   while (most < kMaxWorkers && fits_block_at(costs, most)) most += kBlockCells;
   return most;
+}
+
+// Leaves them in `costs`. Each is paid from what the least geometry and the ones before it leave.
+void pay_floors(const Census& census, Costs& costs, std::size_t columns) {
+  const Settings& bounds = census.settings;
+  const Geometry geometry = least_geometry(costs.sizing(), columns);
+  Costs least = costs;
+  least.keep_desks(kLeastDesks);
+  if (!least.fits(geometry, columns)) {
+    least.keep_desks(1);
+    costs.keep_desks(1);
+  }
+  least.allow_rows_of(most_columns(least, columns));
+  const auto left_in_worker = [&](const Geometry& with) {
+    return std::min(kWorkerLogBytes, room_under(bounds.worker_memory, least.worker(with, columns)));
+  };
+  SetAside floors{.has_log =
+                      least.fits(geometry, columns) && left_in_worker(geometry) == kWorkerLogBytes};
+  // Where messages are small, the least send buffer holds hardly any.
+  Geometry usable = geometry;
+  usable.send_blocks = std::max(usable.send_blocks, kFewBlocks);
+  std::size_t spare = room_under(bounds.agent_memory, least.agent(usable, columns));
+  if (floors.has_log) {
+    floors.worker_log_bytes = left_in_worker(modest_geometry(costs.sizing(), columns));
+    floors.log_bytes = std::min(spare, kLogFloorBytes + LogRoom::kHeaderBytes);
+  }
+  // Half is left for the send buffers, in which a stuck channel should hold up no other.
+  // Late bases and the backlog of arrivals have the first claim on these.
+  const std::size_t idle =
+      std::min(costs.idle_references(columns) / 3,
+               room_under(costs.idle_references(columns), 2 * kAmpleBacklogBytes));
+  spare = (spare - floors.log_bytes) / 2 + idle;
+  const SetAside wanted{.stretch_bytes = floors.has_log ? kStretchFloorBytes : 0,
+                        .reassembly_bytes = std::min(
+                            (census.machines - 1) * kReassemblyFloorForEach, kMostReassemblyFloor)};
+  const auto share = [&](std::size_t bytes) {
+    return spare >= wanted.heap() ? bytes : bytes * spare / wanted.heap();
+  };
+  floors.stretch_bytes = share(wanted.stretch_bytes);
+  floors.reassembly_bytes = share(wanted.reassembly_bytes);
+  floors.from_references = std::min(idle, floors.heap());
+  costs.floors() = floors;
 }
 
 // A quarter of a worker's bound, unless fewer bytes hold every row.
@@ -131,8 +177,11 @@ std::size_t choose_contacts_to_lend(const Settings& settings, const Costs& costs
   const std::size_t wanted =
       std::min(costs.peers(columns), kContactSlots) - costs.contacts(columns);
   const std::size_t in_worker = room_under(settings.worker_memory, costs.worker(needed, columns));
-  return std::min({wanted, 2 * kLeastContactPool, in_worker / kContactBytes * 2 / 3,
-                   costs.spare_side_contacts(needed, columns) / 3});
+  const std::size_t spare = costs.spare_side_contacts(needed, columns);
+  const std::size_t in_floors =
+      (costs.floors().heap() + costs.floors().log_bytes) / (kContactBytes + kResidentContactBytes);
+  return std::min({wanted, 2 * kLeastContactPool, in_worker / kContactBytes * 3 / 4, spare,
+                   (spare + in_floors) / 3});
 }
 
 // Where a worker has no room to map a quarter of its bound in rows, the agent holds that many all
@@ -217,13 +266,21 @@ void share_out_heap(MemoryPlan& plan, const Settings& settings, const Costs& cos
   }
   const std::size_t cache = std::min<std::size_t>(extra / 8, settings.agent_memory / 32);
   plan.store_bytes = costs.state().store_bytes() + cache;
+  plan.stretch_bytes = costs.floors().stretch_bytes;
+  // Reassembly bounds a fast link's window, so its share is of all that the floors have taken too.
+  const SetAside& floors = costs.floors();
   extra -= cache * 5 / 4;
+  const std::size_t for_reassembly =
+      std::clamp((extra + floors.heap() + floors.log_bytes) / 24, floors.reassembly_bytes,
+                 floors.reassembly_bytes + extra / 2);
+  extra += 2 * floors.reassembly_bytes;
+  extra = (extra - 2 * for_reassembly) / 11 * 12;
   plan.reference_bytes =
       costs.least_references(columns) - Costs::references_saved(plan.comforts, columns) + extra / 2;
   plan.spare_base_bytes = extra / 4;
   plan.outcome_pages = costs.outcome_pages(extra / 16);
   plan.stream_bytes = costs.least_buffer(columns) + extra / 12;
-  plan.reassembly_bytes = costs.least_buffer(columns) + extra / 24;
+  plan.reassembly_bytes = costs.least_buffer(columns) + for_reassembly;
   plan.arrival_bytes = extra / 16;
   plan.link_bytes = costs.least_buffer(columns) + extra / 16;
   if (taken <= settings.agent_memory) share_out_idle_references(plan, costs, columns);
@@ -244,7 +301,7 @@ Mailboxes kind_of(const Geometry& geometry) {
 
 // Of the allowances for the two processes themselves, which are generous. A file that an earlier
 // release passed may have no room for what has grown since. So a machine gives this up before it
-// gives up `publish`, or its start. It is never spent on buffers.
+// gives up `publish`, its first log, or its start. It is never spent on buffers.
 struct Slack {
   std::size_t worker = 0;
   std::size_t agent = 0;
@@ -257,9 +314,16 @@ constexpr Slack kSlack{
 // What shared memory has grown by since version 0.3. `hearsay fleet` counts on so much of the
 // slack, for lean mailboxes alone.
 constexpr Slack kCheckedSlack{.worker = 384 * kKiB, .agent = 512 * kKiB, .agent_for_each_id = 160};
+static_assert(kLogFloorBytes <= kSlack.agent);
+
+// What a check asks room for, beyond ordinary messages.
+struct Uses {
+  bool side_tracks = false;
+  std::size_t log_bytes = 0;
+};
 
 bool is_least(const Geometry& fixed) {
-  return kind_of(fixed) != Mailboxes::full && fixed.state.desks == 1;
+  return kind_of(fixed) != Mailboxes::full && fixed.state.desks <= kLeastDesks;
 }
 
 bool may_share_read_window(const Costs& costs, Mailboxes kind, const Geometry* fixed) {
@@ -269,29 +333,38 @@ bool may_share_read_window(const Costs& costs, Mailboxes kind, const Geometry* f
 
 // What the machine takes at least, under the census's own bounds.
 LeastBounds least_taken(Slack slack, const Census& census, std::size_t workers, Mailboxes kind,
-                        const Geometry* fixed, bool with_side_tracks) {
+                        const Geometry* fixed, Uses uses) {
   Costs costs(census, workers, kind, fixed);
-  if (with_side_tracks) costs.add_side_tracks();
+  if (uses.side_tracks) costs.add_side_tracks();
   if (may_share_read_window(costs, kind, fixed)) costs.share_read_window();
   // They may come from any earlier file, so a running machine closes those that it must.
-  while (fixed != nullptr && costs.drop_desk()) {
-  }
+  if (fixed != nullptr || kind == Mailboxes::lean) costs.keep_desks(1);
   const std::size_t columns = census.columns;
   const Geometry geometry = least_geometry(costs.sizing(), columns);
+  Costs with_fewest_desks = costs;
+  with_fewest_desks.keep_desks(kLeastDesks);
+  // Further desks give way to side tracks, but not the room that they would leave for a log.
+  const std::size_t for_side_tracks =
+      uses.side_tracks ? with_fewest_desks.agent(geometry, columns) + kLogFloorBytes : SIZE_MAX;
+  if (uses.log_bytes != 0) {
+    costs.keep_desks(kLeastDesks);
+    costs.floors() = {.has_log = true, .worker_log_bytes = kWorkerLogBytes};
+    costs.commit({.log_bytes = uses.log_bytes});
+  }
   const std::size_t spared = slack.agent + columns * slack.agent_for_each_id +
                              workers * slack.agent_for_each_resident +
                              (slack.is_frugal ? costs.saved_if_frugal(columns) : 0);
   // A retired machine will never have a worker, whatever mailboxes it once made.
   return {census.is_retired ? 0 : costs.worker(geometry, columns) - slack.worker,
-          costs.agent(geometry, columns) - spared};
+          std::min(costs.agent(geometry, columns), for_side_tracks) - spared};
 }
 
 // Raises the census's bounds until they are enough. A higher one may bring larger rings and more
 // desks, which both must cover too.
 LeastBounds raised_bounds(Slack slack, Census census, std::size_t workers, Mailboxes kind,
-                          const Geometry* fixed, bool with_side_tracks) {
+                          const Geometry* fixed, Uses uses) {
   for (Settings& bounds = census.settings;;) {
-    const LeastBounds taken = least_taken(slack, census, workers, kind, fixed, with_side_tracks);
+    const LeastBounds taken = least_taken(slack, census, workers, kind, fixed, uses);
     if (taken.worker <= bounds.worker_memory && taken.agent <= bounds.agent_memory)
       return {bounds.worker_memory, bounds.agent_memory};
     if (taken.worker > bounds.worker_memory) bounds.worker_memory = whole_mib(taken.worker);
@@ -300,13 +373,13 @@ LeastBounds raised_bounds(Slack slack, Census census, std::size_t workers, Mailb
 }
 
 Result<> check_with(Slack slack, const Census& census, std::size_t workers, Mailboxes kind,
-                    const Geometry* fixed, bool with_side_tracks = false) {
+                    const Geometry* fixed, Uses uses = {}) {
   if (workers > kMaxResidents) {
     return fail(Errc::bad_config,
                 "a machine may have at most " + std::to_string(kMaxResidents) + " workers");
   }
   const Settings& settings = census.settings;
-  const LeastBounds least = raised_bounds(slack, census, workers, kind, fixed, with_side_tracks);
+  const LeastBounds least = raised_bounds(slack, census, workers, kind, fixed, uses);
   std::string why;
   if (least.worker != settings.worker_memory)
     why = too_small("worker_memory", settings.worker_memory, least.worker);
@@ -314,7 +387,7 @@ Result<> check_with(Slack slack, const Census& census, std::size_t workers, Mail
     // Workers join one at a time, and whoever starts them must be able to allow for all.
     constexpr std::size_t kMore = 64;
     const std::size_t with_more =
-        raised_bounds(slack, census, workers + kMore, kind, fixed, with_side_tracks).agent;
+        raised_bounds(slack, census, workers + kMore, kind, fixed, uses).agent;
     why += (why.empty() ? "" : "; and ") +
            too_small("agent_memory", settings.agent_memory, least.agent) + ", and about " +
            std::to_string(whole_mib((with_more - least.agent) / kMore) / kMiB) +
@@ -340,18 +413,25 @@ Result<> check_memory(const Fleet& fleet, MachineId machine, std::size_t workers
                     kind, fixed);
 }
 
-Result<> check_running(const Census& census, std::size_t workers, const Geometry& fixed) {
-  return check_with(is_least(fixed) ? kSlack : Slack{}, census, workers, kind_of(fixed), &fixed);
+Result<> check_running(const Census& census, std::size_t workers, const Geometry& fixed,
+                       std::size_t log_bytes) {
+  return check_with(is_least(fixed) && log_bytes == 0 ? kSlack : Slack{}, census, workers,
+                    kind_of(fixed), &fixed, {.log_bytes = log_bytes});
 }
 
 LeastBounds least_bounds(const Fleet& fleet, MachineId machine, std::size_t workers,
                          bool with_side_tracks) {
-  Census census(fleet, machine);
-  census.settings.agent_memory = 0;
-  census.settings.worker_memory = whole_mib(8 * census.settings.max_message_bytes);
-  return with_side_tracks
-             ? raised_bounds({}, census, workers, Mailboxes::full, nullptr, true)
-             : raised_bounds(kCheckedSlack, census, workers, Mailboxes::lean, nullptr, false);
+  const auto raised_from = [&](std::size_t worker, std::size_t agent) {
+    Census census(fleet, machine);
+    census.settings.worker_memory = worker;
+    census.settings.agent_memory = agent;
+    return with_side_tracks
+               ? raised_bounds({}, census, workers, Mailboxes::full, nullptr, {.side_tracks = true})
+               : raised_bounds(kCheckedSlack, census, workers, Mailboxes::lean, nullptr, {});
+  };
+  const Settings& own = fleet.settings;
+  return {raised_from(whole_mib(8 * own.max_message_bytes), own.agent_memory).worker,
+          raised_from(own.worker_memory, 0).agent};
 }
 
 Mailboxes mailboxes_for(const Fleet& fleet, MachineId machine, std::size_t workers) {
@@ -359,7 +439,13 @@ Mailboxes mailboxes_for(const Fleet& fleet, MachineId machine, std::size_t worke
 }
 
 Result<> check_side_tracks(const Fleet& fleet, MachineId machine, std::size_t workers) {
-  return check_with({}, {fleet, machine}, workers, Mailboxes::full, nullptr, true);
+  return check_with({}, {fleet, machine}, workers, Mailboxes::full, nullptr, {.side_tracks = true});
+}
+
+Result<> check_logs(const Fleet& fleet, MachineId machine, std::size_t workers) {
+  const Mailboxes kind = std::min(mailboxes_for(fleet, machine, workers), Mailboxes::lean);
+  return check_with({}, {fleet, machine}, workers, kind, nullptr,
+                    {check_side_tracks(fleet, machine, workers).has_value(), kLogFloorBytes});
 }
 
 // A machine may have made its mailboxes under any earlier file. These rules keep what a file
@@ -384,7 +470,9 @@ Result<> check_ids_after(const Fleet& before, const Fleet& fleet, MachineId mach
   const std::size_t blocks = blocks_for(columns_of(fleet));
   if (blocks <= std::max<std::size_t>(blocks_for(columns_of(before)), 1)) return {};
   const std::size_t workers = workers_of(before, machine);
-  Costs costs({before, machine}, workers, mailboxes_for(before, machine, workers));
+  const Mailboxes kind = mailboxes_for(before, machine, workers);
+  Costs costs({before, machine}, workers, kind);
+  if (kind == Mailboxes::lean) costs.keep_desks(1);
   if (check_side_tracks(before, machine, workers)) {
     costs.add_side_tracks();
     costs.share_read_window();
@@ -408,16 +496,17 @@ Result<MemoryPlan> plan_memory(const Census& census, const Geometry* fixed,
   const bool outgrown = blocks_for(commitments.columns) > blocks_for(census.columns);
   const std::size_t columns = outgrown ? commitments.columns : census.columns;
   Costs costs(census, workers, kind, fixed);
-  if (fixed == nullptr && check_with({}, census, workers, Mailboxes::full, nullptr, true))
+  if (fixed == nullptr &&
+      check_with({}, census, workers, Mailboxes::full, nullptr, {.side_tracks = true}))
     costs.add_side_tracks();
   costs.commit_side_marks(commitments.side_marks);
   MemoryPlan plan;
   plan.shares_read_window = may_share_read_window(costs, kind, fixed) &&
                             !costs.fits(least_geometry(costs.sizing(), columns), columns);
   if (plan.shares_read_window) costs.share_read_window();
-  // Only the speed of fetches depends on the desks, so they give way to room in the send buffers.
+  pay_floors(census, costs, columns);
+  // Only the speed of fetches depends on further desks, so they give way to the send buffers.
   do {
-    costs.allow_rows_of(0);
     plan.max_columns = most_columns(costs, columns);
     costs.allow_rows_of(plan.max_columns);
   } while (!costs.fits(modest_geometry(costs.sizing(), columns), columns) && costs.drop_desk());
@@ -442,6 +531,12 @@ Result<MemoryPlan> plan_memory(const Census& census, const Geometry* fixed,
                                             fixed != nullptr ? fixed->matrix_bytes : SIZE_MAX);
   if (fixed == nullptr) plan.geometry.matrix_bytes = plan.matrix_bytes;
   const std::uint32_t reserved = used.send_blocks;
+  // A worker unmaps the blocks that it owes, so until a log is opened they may have its room,
+  // unless the view is short of some too.
+  const std::size_t for_log = costs.floors().worker_log_bytes;
+  if (costs.mapped_view(used, columns) ==
+      View::memory({.matrix_bytes = plan.matrix_bytes}, columns))
+    costs.floors().worker_log_bytes = 0;
   // New memory leaves headroom, so that ordinary growth takes no blocks away.
   used.send_blocks +=
       costs.spare_blocks(used, fixed != nullptr ? columns + kColumnsAhead : with_headroom(columns));
@@ -460,8 +555,11 @@ Result<MemoryPlan> plan_memory(const Census& census, const Geometry* fixed,
   const auto fits_worker = [&] { return costs.worker(used, columns) <= workers_bound; };
   while (!(has_room() && fits_worker()) && used.send_blocks > least_blocks) used.send_blocks -= 64;
   if (!(has_room() && fits_worker())) costs.lend_contacts(plan.contacts_to_lend = 0);
+  if (!has_room()) costs.floors().stretch_bytes = costs.floors().reassembly_bytes = 0;
   plan.has_room = has_room();
-  plan.has_room_for_logs = has_room() && fits_worker();
+  plan.has_room_for_logs = (has_room() && fits_worker()) ||
+                           (costs.floors().has_log && commitments.log_bytes <= kLogFloorBytes);
+  const std::size_t not_lent = std::exchange(costs.floors().worker_log_bytes, for_log);
   Geometry tightest = used;
   tightest.send_blocks = std::min(least_blocks, used.send_blocks);
   plan.most_contacts = costs.most_contacts(tightest, columns);
@@ -469,6 +567,7 @@ Result<MemoryPlan> plan_memory(const Census& census, const Geometry* fixed,
       std::min(modest_geometry(costs.sizing(), columns).send_blocks, used.send_blocks);
   plan.most_side_contacts = costs.most_side_contacts(tightest, columns);
   plan.spare_side_contacts = costs.spare_side_contacts(tightest, columns);
+  costs.floors().worker_log_bytes = not_lent;
   plan.send_blocks = used.send_blocks;
   // A gigabyte takes a virtual machine seconds, and its start waits. Workers allocate the rest.
   constexpr std::size_t kMostReservedBytes = 128 * kMiB;

@@ -1,5 +1,8 @@
 // Divides the two memory bounds among the buffers, so that the bounds hold by construction.
 //
+// Floors are paid before any comfort: two desks, a log with its reader, and the heap without which
+// logs crawl and a stall drops what has arrived. No commitment can take the first two away.
+//
 // Whether a running machine takes a file depends on that file and the one before it alone. The
 // layout of shared memory is fixed when it is made, but the send buffers, the matrix and the desks
 // use only as much of it as the plan in force allows, and give the rest back when the fleet grows.
@@ -12,7 +15,7 @@ namespace hearsay {
 
 // A machine makes compact mailboxes if its bounds have no room for full ones. They have the least
 // inbox that holds the largest message, and short logs of failures and gaps. Lean ones are the
-// same, on a machine with a single desk for fetches, whose spilled queues may take turns at one
+// same, on a machine with the fewest desks for fetches, whose spilled queues may take turns at one
 // window. Bare ones also lack the buffers for `publish`. They are only for a file that an earlier
 // release took with bounds too small for those: `hearsay fleet` neither makes nor passes one.
 enum class Mailboxes : std::uint8_t { full, compact, lean, bare };
@@ -64,8 +67,9 @@ struct MemoryPlan {
   std::uint32_t groups_limit = 0;       // As in `ViewHeader`.
   // False while the commitments leave no room for all of the file's workers.
   bool has_room = true;
-  bool has_room_for_logs = true;  // That, and the same within `worker_memory`.
-  std::size_t max_columns = 0;    // How far the fleet can grow within the bounds.
+  // That, and the same within `worker_memory`, unless the logs take no more than their floor.
+  bool has_room_for_logs = true;
+  std::size_t max_columns = 0;  // How far the fleet can grow within the bounds.
   // Other machines' files can bring new worker ids while the run folder is full. So its files are
   // allocated for this many.
   std::size_t allocated_columns = 0;
@@ -77,6 +81,7 @@ struct MemoryPlan {
   std::size_t stream_bytes = 0;      // Sessions' unacknowledged bytes.
   std::size_t reassembly_bytes = 0;
   std::size_t store_bytes = 0;    // The index and cache of published state.
+  std::size_t stretch_bytes = 0;  // For the pages of logs, beside what the store can lend them.
   std::size_t outcome_pages = 0;  // For all tables of outcomes together.
   std::size_t link_bytes = 0;     // Segments waiting for a link.
   std::size_t arrival_bytes = 0;  // Segments waiting for this agent, beyond the first few.
@@ -101,14 +106,15 @@ struct LeastBounds {
   std::size_t worker = 0;
   std::size_t agent = 0;
 };
-// Those that `check_memory` would pass for lean mailboxes, or else `check_side_tracks`. In whole
-// MiB.
+// Those that `check_memory` would pass for lean mailboxes, or else `check_side_tracks`. Each is in
+// whole MiB, and is enough beside the file's own value of the other.
 LeastBounds least_bounds(const Fleet& fleet, MachineId machine, std::size_t workers,
                          bool with_side_tracks);
 
 // The same as `check_memory` for a machine that has its shared memory, as `plan_memory` would
-// judge.
-Result<> check_running(const Census& census, std::size_t workers, const Geometry& fixed);
+// judge. With `log_bytes`, the log room must be able to have that much too.
+Result<> check_running(const Census& census, std::size_t workers, const Geometry& fixed,
+                       std::size_t log_bytes = 0);
 
 // The kind that the machine would make afresh.
 Mailboxes mailboxes_for(const Fleet& fleet, MachineId machine, std::size_t workers);
@@ -116,6 +122,9 @@ Mailboxes mailboxes_for(const Fleet& fleet, MachineId machine, std::size_t worke
 // Whether it would make those with side tracks, for urgent messages and replies. They then stay,
 // as a kind does. Fails as `check_memory`.
 Result<> check_side_tracks(const Fleet& fleet, MachineId machine, std::size_t workers);
+
+// Whether it would have room for a log and its reader. Fails as `check_memory`.
+Result<> check_logs(const Fleet& fleet, MachineId machine, std::size_t workers);
 
 // Whether a machine that runs `before` is sure to have room for `fleet`.
 Result<> check_memory_after(const Fleet& before, const Fleet& fleet, MachineId machine);

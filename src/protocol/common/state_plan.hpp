@@ -21,6 +21,9 @@ inline std::size_t most_anchored(const Settings& settings) {
   return settings.agent_memory / 400 / version_index_bytes(geometry);
 }
 
+// Quick clients and slow ones each need a desk of their own.
+inline constexpr std::size_t kLeastDesks = 2;
+
 // Lookups at one time for the stamps that keepers hold.
 inline constexpr std::size_t kMostVettings = 32;
 // Changes of set that one agent makes at a time.
@@ -46,9 +49,9 @@ class StatePlan {
   [[nodiscard]] std::size_t agent_bytes(std::size_t columns) const;
   // The least memory for the store's index and cache.
   [[nodiscard]] std::size_t store_bytes() const;
-  // Those for snapshots go first. False if only one is left.
-  bool drop_desk() {
-    if (geometry_.desks == 1) return false;
+  // Those for snapshots go first. False if no more than `kept` are left.
+  bool drop_desk(std::size_t kept) {
+    if (geometry_.desks <= kept) return false;
     if (geometry_.snapshot_desks != 0) --geometry_.snapshot_desks;
     --geometry_.desks;
     return true;

@@ -57,6 +57,7 @@ class LogAreas {
   void replan() {
     context_.metrics.logs_open = rings_;
     context_.metrics.log_desks_used = desks_;
+    context_.logs_in_use.note(rings_ != 0 ? (rings_ + 1) * room.area_bytes() : 0, context_.now);
     const std::size_t desks = std::max<std::size_t>(desks_, rings_ != 0 ? 1 : 0);
     residents_.plan_for_logs((rings_ + desks) * room.area_bytes() + borrowed_);
   }

@@ -62,10 +62,12 @@ void Store::for_each_head(const HeadVisitor& visit) const {
 
 std::size_t Store::lendable_bytes() const {
   const std::size_t half = context_.plan.store_bytes / 2;
-  return half - std::min(half, index_bytes() + loans_[static_cast<std::size_t>(Loan::index)]);
+  const std::size_t taken = index_bytes() + loans_[static_cast<std::size_t>(Loan::index)];
+  return std::max(context_.plan.stretch_bytes, half - std::min(half, taken));
 }
 
 void Store::lend(Loan loan, std::size_t bytes) {
+  if (loan == Loan::pages) bytes -= std::min(bytes, context_.plan.stretch_bytes);
   if (std::exchange(loans_[static_cast<std::size_t>(loan)], bytes) < bytes) trim_cache(0);
 }
 
