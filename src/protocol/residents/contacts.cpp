@@ -82,6 +82,20 @@ Result<> Contacts::allocate(std::size_t count) {
   return {};
 }
 
+// A step of places from that one on.
+Result<> Contacts::allocate_beyond(std::size_t slot) {
+  const std::size_t before = reserved_;
+  if (Result<> made = allocate(std::min(slot + kStepBeyondPlan, most())); !made) return made;
+  if (std::size_t& spare = context_.plan.spare_side_contacts; can_grow()) {
+    spare -= std::min(spare, reserved_ - before);
+  } else {
+    context_.contacts_lent += std::min(lent(), reserved_ - before);
+  }
+  return {};
+}
+
+void Contacts::note_awaited() { awaited_until_ = context_.now + kPlaceAwaitedFor; }
+
 bool Contacts::is_retired(WorkerId worker) const {
   const WorkerEntry* entry =
       context_.view.is_member(worker) ? nullptr : context_.fleet.worker(worker);
@@ -113,21 +127,13 @@ bool Contacts::add(WorkerId worker) {
   if (free_.empty()) {
     const std::size_t slot = owners_.size();
     if (slot >= most()) {
-      awaited_until_ = context_.now + kPlaceAwaitedFor;
+      note_awaited();
       return false;
     }
-    const std::size_t before = reserved_;
-    if (const Result<> made =
-            slot < reserved_ ? Result<>() : allocate(std::min(slot + kStepBeyondPlan, most()));
-        !made) {
+    if (const Result<> made = slot < reserved_ ? Result<>() : allocate_beyond(slot); !made) {
       context_.warn("messages to and from worker " + std::to_string(worker) +
                     " wait for room in the run folder: " + made.error().message());
       return false;
-    }
-    if (std::size_t& spare = context_.plan.spare_side_contacts; can_grow()) {
-      spare -= std::min(spare, reserved_ - before);
-    } else {
-      context_.contacts_lent += std::min(lent(), reserved_ - before);
     }
     owners_.push_back(kNobody);
     free_.push_back(static_cast<ContactSlot>(slot));
@@ -167,7 +173,7 @@ void Contacts::free_drained() {
        free_.pop_back())
     owners_.pop_back();
   std::ranges::reverse(free_);
-  const std::size_t needed = std::max(owners_.size(), planned_);
+  const std::size_t needed = std::max({owners_.size(), planned_, spoken_for_ + 1});
   if (!folds_ || needed >= reserved_) return;
   mailbox_.port->contacts_used.store(owners_.size());
   for (const std::span<std::byte> part : mailbox_.contact_memory(needed, reserved_))
@@ -202,7 +208,7 @@ std::size_t Contacts::take_back(const Permit& permit,
     free_drained();
   const ResidentTuning& tuning = context_.tuning.residents;
   const bool folds = tuning.always_fold_contacts ||
-                     (folds_ && (2 * in_use() > planned_ || owners_.size() > planned_));
+                     (folds_ && (2 * in_use() > planned_ || reserved_ > planned_ || is_awaited()));
   const bool is_short =
       in_use() + tuning.spare_contacts > planned_ && context_.columns + 1 > planned_;
   if (!(worker_runs || is_alone) || !draining_.empty() || (is_look_early() && !is_pressed()) ||

@@ -6,7 +6,8 @@
 // If the plan has too few places for all, contacts at rest are folded too, and unfolded at their
 // next message. The worker may be paused just after looking a place up, so that is used again only
 // once it has acknowledged a later version, or no process has the mailbox. A full pool borrows
-// what the plan has to lend. A side track's few places grow while the bounds have room.
+// what the plan has to lend. A side track's few places grow while the bounds have room. Whose turn
+// it is for one is up to `ContactTurns`.
 #pragma once
 
 #include "protocol/common/context.hpp"
@@ -48,6 +49,8 @@ class Contacts {
   [[nodiscard]] const std::vector<StoredWorker>& owners() const { return owners_; }
   static constexpr WorkerId kNobody = 0xffff;
   [[nodiscard]] bool has_marks() const { return marked_ != 0; }
+  [[nodiscard]] bool folds() const { return folds_; }
+  [[nodiscard]] std::size_t planned() const { return planned_; }
   [[nodiscard]] std::size_t reserved() const { return reserved_; }
   // Of those, the ones beyond its pool.
   [[nodiscard]] std::size_t lent() const {
@@ -65,10 +68,17 @@ class Contacts {
   // Gives a place to the contact of a worker that has none, also beyond the plan. False if the
   // bounds or the system have no memory for it.
   bool add(WorkerId worker);
+  // How many contacts it is sure of places for. `extend` raises that, if the bounds have room.
+  [[nodiscard]] std::size_t capacity() const {
+    return std::max<std::size_t>({reserved_, planned_, 1}) - 1;
+  }
+  bool extend() { return capacity() + 1 < most() && allocate_beyond(capacity() + 1); }
+  // It then gives back no places that would leave a lower capacity.
+  void keep(std::size_t spoken_for) { spoken_for_ = spoken_for; }
 
   // Whether so few places are left that a contact must make way even if it loses something by that.
   [[nodiscard]] bool is_crowded() const {
-    return folds_ && 4 * in_use() > 3 * (can_grow() ? most() : planned_);
+    return folds_ && (is_awaited() || 4 * in_use() > 3 * (can_grow() ? most() : planned_));
   }
   // Whether places go so fast that `take_back` cannot wait for its usual turn. The places that were
   // given out pay for such a look, so it needs no rest.
@@ -79,6 +89,7 @@ class Contacts {
   [[nodiscard]] bool is_look_early() const { return context_.now < look_at_; }
   // Whether a channel has lately found no place.
   [[nodiscard]] bool is_awaited() const { return context_.now < awaited_until_; }
+  void note_awaited();
   // The most channels that may be open: one for each contact, and those that have yet to need one.
   [[nodiscard]] std::size_t most_channels() const {
     return folds_ ? planned_ + (can_grow() ? reserved_ : planned_) : most();
@@ -95,6 +106,7 @@ class Contacts {
   }
   [[nodiscard]] Accepted floor_of(WorkerId worker) const;
   Result<> allocate(std::size_t count);
+  Result<> allocate_beyond(std::size_t slot);
   bool allocate_marks();
   void free_drained();
   bool take_over_from_worker(WorkerId worker);
@@ -119,6 +131,7 @@ class Contacts {
   const Contacts* sibling_ = nullptr;
   std::size_t reserved_ = 0;
   std::size_t planned_ = 0;
+  std::size_t spoken_for_ = 0;
   std::size_t added_ = 0;   // Since the last look.
   std::size_t marked_ = 0;  // The ids whose marks are allocated.
   bool folds_ = false;

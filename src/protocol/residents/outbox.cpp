@@ -10,10 +10,12 @@ constexpr Time kMostAheadOfTurn = 2 * kMillisecond;
 
 }  // namespace
 
-Outbox::Outbox(Context& context, Testimony& testimony, Contacts& contacts, bool fresh)
+Outbox::Outbox(Context& context, Testimony& testimony, Contacts& contacts, ContactTurns& turns,
+               bool fresh)
     : testimony(testimony),
       context_(context),
       contacts_(contacts),
+      turns_(turns),
       mailbox_(contacts.mailbox()),
       ring_(fresh ? mailbox_.send_ring() : usable_.submissions()),
       taken_(mailbox_.port->submitted.load()),
@@ -107,17 +109,25 @@ void Outbox::rest(WorkerId receiver, bool spares_a_row) {
   channel.stuck_since = 0;
   if (channel.is_noted_stuck) note_stuck(receiver);
   is_in_use_[receiver] = is_held_[receiver] = false;
-  if (!spares_a_row && channel.scheduled_for == kNoMachine)
+  turns_.give_back(kOutgoing, receiver);
+  // A record that stays goes with its contact.
+  if ((!spares_a_row && channel.scheduled_for == kNoMachine) || contacts_.slot(receiver) == 0)
     free_places_.push_back(std::exchange(places_[receiver], 0));
 }
 
 bool Outbox::release_channel(WorkerId receiver, bool for_good) {
   const SendState state = state_of(receiver);
-  if (is_listed_[receiver] || table_.count(receiver) != 0 ||
-      (for_good && state.settled > mailbox_.reported(receiver).load()))
+  if (state.settled < state.left || table_.count(receiver) != 0 ||
+      (for_good && (is_listed_[receiver] || state.settled > mailbox_.reported(receiver).load())))
     return false;
-  if (places_[receiver] != 0) free_places_.push_back(std::exchange(places_[receiver], 0));
+  if (places_[receiver] != 0 && !is_in_use_[receiver])
+    free_places_.push_back(std::exchange(places_[receiver], 0));
   return true;
+}
+
+// Its ring of outcomes has gone with it.
+void Outbox::follow_fold(WorkerId receiver) {
+  if (places_[receiver] != 0) channel(receiver).state.runs = stored_state(receiver).runs;
 }
 
 // The blocks that a message adds to those held, or frees, as `change` is 1 or -1.
@@ -282,6 +292,21 @@ Mark Outbox::last_for_retired(WorkerId receiver) const {
   return last;
 }
 
+Mark Outbox::last_for_ended(const Channel& channel, const LifeRecord& asker) {
+  const bool has_ended = asker.phase == Phase::closed || asker.phase == Phase::crashed;
+  Mark last;
+  for (std::uint32_t index = channel.head; index != kNoMessage && usable_.has(index);
+       index = messages_[index].next) {
+    const Envelope& envelope = messages_[index].envelope;
+    Bytes content(mailbox_.block(index) + sizeof(Envelope),
+                  std::min<std::size_t>(envelope.length, Label::most_bytes(Track::reply)));
+    const Mark request = Label::take(content, 0, Track::reply).answers;
+    if (std::pair(asker.incarnation, has_ended) <= std::pair(request.incarnation, false)) break;
+    last = envelope.mark;
+  }
+  return last;
+}
+
 bool Outbox::has_turned_to_successor(WorkerId receiver) const {
   const Channel& channel = channels_[places_[receiver]];
   return channel.head != kNoMessage && context_.view.is_bygone(receiver, channel.state.binding) &&
@@ -292,8 +317,15 @@ bool Outbox::settle(WorkerId receiver, Mark last, Fate fate) {
   Channel& channel = this->channel(receiver);
   SendState& state = channel.state;
   if (last <= state.settled) return true;
-  if (!take_contact(receiver)) return false;
-  if (fate != Fate::delivered) owe_for_expired(receiver, last);
+  // Failures that kept coming would keep a contact for as long as their receiver was gone.
+  if ((!channel.bound() && turns_.is_recalled(kOutgoing, receiver)) || !take_contact(receiver)) {
+    turns_.wait(kOutgoing, receiver);
+    return false;
+  }
+  if (fate != Fate::delivered) {
+    turns_.note_used(kOutgoing, receiver);
+    owe_for_expired(receiver, last);
+  }
   if (!keep_fate(receiver, last, fate)) return false;
   Metrics& metrics = context_.metrics;
   (fate == Fate::delivered       ? metrics.outcomes_delivered

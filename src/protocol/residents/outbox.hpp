@@ -6,7 +6,7 @@
 
 #include "protocol/liveness/testimony.hpp"
 #include "protocol/messages/outcomes/outcome_table.hpp"
-#include "protocol/residents/contacts.hpp"
+#include "protocol/residents/contact_turns.hpp"
 #include "protocol/residents/usable_blocks.hpp"
 
 namespace hearsay {
@@ -112,7 +112,8 @@ class Outbox {
     bool has_waited = false;  // For `OwedRows`.
   };
 
-  Outbox(Context& context, Testimony& testimony, Contacts& contacts, bool fresh);
+  Outbox(Context& context, Testimony& testimony, Contacts& contacts, ContactTurns& turns,
+         bool fresh);
 
   // How many messages the worker has submitted that are not yet taken.
   [[nodiscard]] std::uint64_t untaken() const;
@@ -224,12 +225,21 @@ class Outbox {
   void rest(WorkerId receiver, bool spares_a_row);
   // Gives back the memory that a lower limit on send blocks has left unused.
   void trim();
-  // Forgets the channel, unless it is open, or goes `for_good` with outcomes that are unread.
+  // Whether the channel can do without its contact: it only waits, or is idle and then forgotten.
+  // One that goes `for_good` must be idle, and have no outcomes that are unread.
   bool release_channel(WorkerId receiver, bool for_good);
+  // Call once the contact of a channel that waits has been folded.
+  void follow_fold(WorkerId receiver);
   // Must be true before a message leaves. One that only waits has no contact, so that channels to
   // dead receivers cannot use them all up.
-  bool take_contact(WorkerId receiver) {
-    return contacts_.slot(receiver) != 0 || contacts_.add(receiver);
+  bool take_turn(WorkerId receiver) {
+    if (!contacts_.folds()) return take_contact(receiver);
+    // What has left must be able to go again, or the channel could never give way.
+    const Channel& own = channel(receiver);
+    if (messages_[own.cursor].envelope.mark <= own.state.left) return true;
+    if (!turns_.take(kOutgoing, receiver)) return false;
+    turns_.note_used(kOutgoing, receiver);
+    return true;
   }
   [[nodiscard]] const Waiting& message(std::uint32_t index) const { return messages_[index]; }
   // Call when it leaves, unless an earlier copy may have been accepted.
@@ -269,6 +279,8 @@ class Outbox {
   [[nodiscard]] Mark last_expired(const Channel& channel) const;
   // The same for those whose receiver has retired.
   [[nodiscard]] Mark last_for_retired(WorkerId receiver) const;
+  // And for replies whose askers have ended, by this report on their worker.
+  [[nodiscard]] Mark last_for_ended(const Channel& channel, const LifeRecord& asker);
   // Those in the public id of a waiting message's receiver, or -1 if its sender has since turned to
   // a later owner of the column.
   [[nodiscard]] int reuses_addressed(std::uint32_t index) const;
@@ -332,6 +344,10 @@ class Outbox {
     return std::min(mailbox_.submissions[place < ring_ ? place : place - ring_],
                     mailbox_.geometry.send_blocks - 1);
   }
+  // For a moment's work, which needs no turn.
+  bool take_contact(WorkerId receiver) {
+    return contacts_.slot(receiver) != 0 || contacts_.add(receiver);
+  }
   WorkerId enqueue(std::uint32_t block);
   [[nodiscard]] SendState stored_state(WorkerId receiver) const;
   void list(WorkerId receiver);
@@ -357,6 +373,7 @@ class Outbox {
 
   Context& context_;
   Contacts& contacts_;
+  ContactTurns& turns_;
   Mailbox mailbox_;
   UsableBlocks usable_{context_.host, mailbox_};
   // What the channels' rings have no room for yet. Without it, a sender that is busy or gone would

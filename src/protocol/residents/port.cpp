@@ -20,13 +20,14 @@ Port::Port(Context& context, Resident& owner, const Mailbox& memory, bool fresh)
       inbox(context, mailbox, permit_),
       sweeper(context, mailbox, inbox),
       gaps(context, mailbox),
-      outbox(context, owner.testimony, contacts, fresh) {
+      outbox(context, owner.testimony, contacts, turns, fresh) {
   outbox.set_abandoned(!permit_.hosted);
   if (!fresh && !has_queue()) inbox.restart(permit_.binding);
 }
 
 void Port::grow() {
   contacts.grow();
+  turns.grow();
   outbox.grow();
   awaits_status.resize(context_.columns);
 }
@@ -59,37 +60,45 @@ bool Port::has_in_hand(const Contact& contact) const {
   return read.reader == permit_.incarnation && contact.confirmed.load() < read.mark;
 }
 
-// Whether whoever has failures to learn of from the contact has had the time.
-bool Port::is_at_rest(WorkerId worker) {
+// For each way: whether the contact has failures that somebody should have more time to learn of.
+std::array<bool, 2> Port::keeps_failures(WorkerId worker, const ContactMarks& marks) {
   const Contact contact = mailbox.contact(worker);
-  const Reading read = contact.read.load();
-  const ContactMarks marks = ContactMarks::of(contact, mailbox.reported(worker).load());
-  // Claims about the sender's earlier incarnations rest on those readings.
-  if (track() == Track::ordinary && marks.lacks_earlier != 0 &&
-      read.reader == permit_.incarnation && !contacts.is_crowded())
-    return false;
-  const Mark forgotten = contact.drops.forgotten.live();
-  const bool has_new_gap =
-      contact.confirmed.load() < marks.accepted || contact.drops.last() > forgotten;
-  if (!has_new_gap && marks.is_blurred == 0) return true;
-  if (!meet(worker)) return false;
+  const bool has_new_gap = contact.confirmed.load() < marks.accepted ||
+                           contact.drops.last() > contact.drops.forgotten.live();
+  const std::array<bool, 2> has_any{has_new_gap, marks.is_blurred != 0};
+  if (has_any == std::array<bool, 2>{} || !meet(worker)) return has_any;
   Correspondent& other = correspondent(worker);
   const auto traffic = static_cast<std::uint16_t>((marks.letters + marks.settled.number) | 0x8000);
   const auto ticks = static_cast<std::uint16_t>(context_.now / kTick);
   if (std::exchange(other.traffic, traffic) != traffic) other.quiet_since = ticks;
-  return static_cast<std::uint16_t>(ticks - other.quiet_since) * kTick >= kFailuresKeptFor &&
-         contacts.is_crowded() && (marks.is_blurred == 0 || contacts.is_awaited());
+  const bool must_go =
+      static_cast<std::uint16_t>(ticks - other.quiet_since) * kTick >= kFailuresKeptFor &&
+      contacts.is_crowded() && (marks.is_blurred == 0 || contacts.is_awaited());
+  return must_go ? std::array<bool, 2>{} : has_any;
 }
 
 // The worker must have nothing more to write to the contact until another letter comes.
 bool Port::release_contact(WorkerId worker, bool is_retired) {
+  const Contact contact = mailbox.contact(worker);
+  const bool has_account = grants.room_of(worker).has_value();
   // A sender that was told to try again must find its place still there.
-  if (awaits_status[worker] && contacts.is_look_early()) return false;
-  if (!has_passed(mailbox.contact(worker)) || has_in_hand(mailbox.contact(worker)) ||
-      correspondent(worker).owed || grants.room_of(worker) ||
-      (!is_retired && !is_at_rest(worker)) || !outbox.release_channel(worker, is_retired)) {
-    return false;
+  std::array<bool, 2> is_needed{(awaits_status[worker] && contacts.is_look_early()) ||
+                                    has_account || !has_passed(contact) || has_in_hand(contact) ||
+                                    correspondent(worker).owed,
+                                outbox.channel(worker).bound()};
+  bool has_claims = false;
+  if (!is_needed[kIncoming] && !is_needed[kOutgoing] && !is_retired) {
+    const ContactMarks marks = ContactMarks::of(contact, mailbox.reported(worker).load());
+    is_needed = keeps_failures(worker, marks);
+    // Claims about the sender's earlier incarnations rest on those readings.
+    has_claims = track() == Track::ordinary && marks.lacks_earlier != 0 &&
+                 marks.reader == permit_.incarnation && !contacts.is_crowded();
   }
+  const bool receives = turns.review(kIncoming, worker, is_needed[kIncoming]);
+  const bool sends = turns.review(kOutgoing, worker, is_needed[kOutgoing]);
+  has_recalled_account_ |= has_account && turns.is_recalled(kIncoming, worker);
+  if (receives || sends || has_claims || !outbox.release_channel(worker, is_retired)) return false;
+  if (outbox.channel(worker).state.runs != 0) folded_.push_back(worker);
   correspondent(worker) = {};
   awaits_status[worker] = false;
   gaps.forget(worker);
@@ -99,9 +108,11 @@ bool Port::release_contact(WorkerId worker, bool is_retired) {
 // So that the worker does not give up a request whose reply only lacks room.
 void Port::show_waiting_replies() {
   if (contacts.is_awaited()) mailbox.port->contact_awaited_at.store(context_.now);
-  grants.for_each_held_back([&](WorkerId sender) {
+  const auto show = [&](WorkerId sender) {
     if (contacts.slot(sender) != 0) mailbox.contact(sender).reply_waited_at.store(context_.now);
-  });
+  };
+  grants.for_each_held_back(show);
+  for (const ContactTurns::Waiter& waiter : turns.line(kIncoming)) show(waiter.peer);
 }
 
 void Port::tick() {
@@ -111,7 +122,17 @@ void Port::tick() {
 
 std::size_t Port::tend_contacts() {
   contacts.allocate_more();
-  return contacts.take_back(permit_, std::bind_front(&Port::release_contact, this));
+  const std::size_t looks =
+      contacts.take_back(permit_, std::bind_front(&Port::release_contact, this));
+  for (const WorkerId receiver : std::exchange(folded_, {})) outbox.follow_fold(receiver);
+  // Their senders ask again, and then get places in line.
+  if (std::vector<WorkerId> dropped; std::exchange(has_recalled_account_, false))
+    grants.drop([&](WorkerId sender) { return turns.is_recalled(kIncoming, sender); }, dropped);
+  turns.serve([&](Way way, WorkerId peer) {
+    return way == kIncoming ? has_queue() && !contacts.is_shut_out(peer)
+                            : outbox.channel(peer).open();
+  });
+  return looks;
 }
 
 }  // namespace hearsay

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "protocol/messages/outcomes/gaps.hpp"
-#include "protocol/residents/contacts.hpp"
+#include "protocol/residents/contact_turns.hpp"
 #include "protocol/residents/inbox.hpp"
 #include "protocol/residents/outbox.hpp"
 #include "protocol/residents/reception.hpp"
@@ -41,6 +41,11 @@ class Port {
     const ContactSlot slot = contacts.slot(sender);
     return (slot != 0 && slot < correspondents_.size()) || add_contact(sender);
   }
+  // The same for one that has messages for it. If it may send none now, it gets a place in line.
+  bool let_in(WorkerId sender, MachineId machine) {
+    if (!contacts.folds()) return meet(sender);
+    return !contacts.is_shut_out(sender) && turns.take(kIncoming, sender, machine) && meet(sender);
+  }
   // An empty one if there is no contact.
   [[nodiscard]] Correspondent& correspondent(WorkerId sender) {
     const ContactSlot slot = contacts.slot(sender);
@@ -56,18 +61,22 @@ class Port {
   void show_waiting_replies();
   [[nodiscard]] bool has_passed(const Contact& contact) const;
   [[nodiscard]] bool has_in_hand(const Contact& contact) const;
-  bool is_at_rest(WorkerId worker);
+  std::array<bool, 2> keeps_failures(WorkerId worker, const ContactMarks& marks);
   bool release_contact(WorkerId worker, bool is_retired);
 
   Context& context_;
   const Permit& permit_;
   std::vector<Correspondent> correspondents_{1};  // By slot.
+  // These two only within `tend_contacts`.
+  std::vector<WorkerId> folded_;
+  bool has_recalled_account_ = false;
 
  public:
   Resident& resident;
   WorkerRow& row;
   const WorkerId id;
   Contacts contacts;
+  ContactTurns turns{context_, contacts};
   const Mailbox mailbox;
   Inbox inbox;
   Sweeper sweeper;

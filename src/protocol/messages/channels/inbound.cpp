@@ -246,15 +246,31 @@ void Inbound::drop_grants(const std::function<bool(MachineId)>& is_lost) {
 }
 
 // Null unless that is the receiver's present binding, and it has a contact for the sender.
-Port* Inbound::addressee(ChannelName name, Binding binding) const {
+Port* Inbound::addressee(MachineId machine, ChannelName name, Binding binding,
+                         bool brings_messages) const {
   Port* receiver = residents_.receiver_of(name);
   if (receiver == nullptr || binding == 0 || binding != receiver->permit().binding) return nullptr;
-  return name.sender < context_.columns && receiver->meet(name.sender) ? receiver : nullptr;
+  if (name.sender >= context_.columns) return nullptr;
+  if (brings_messages) return receiver->let_in(name.sender, machine) ? receiver : nullptr;
+  // A contact at rest has all that a mere question needs.
+  const bool is_crowded =
+      receiver->contacts.slot(name.sender) == 0 && receiver->turns.has_waiters();
+  return !is_crowded && receiver->meet(name.sender) ? receiver : nullptr;
+}
+
+// Tells a sender that was turned away that it has a contact now. Returns how soon it should use
+// that.
+Time Inbound::call_back(Port& receiver, WorkerId sender, MachineId machine) {
+  if (!sessions_.has_route(machine) || !receiver.meet(sender)) return 0;
+  follow(receiver, sender, machine, receiver.permit().binding);
+  receiver.correspondent(sender).turned_away = true;
+  sessions_.wake(machine, context_.now);
+  return kTick + 4 * destinations_.transit(machine) + sessions_.lag(machine);
 }
 
 // Owes the session a status for the channel, and returns the receiver if the binding is open.
-Port* Inbound::address(Session& session, ChannelName name, Binding binding) {
-  Port* receiver = addressee(name, binding);
+Port* Inbound::address(Session& session, ChannelName name, Binding binding, bool brings_messages) {
+  Port* receiver = addressee(session.peer, name, binding, brings_messages);
   if (receiver == nullptr) {
     if (answer_once(session, status_of(residents_.receiver_of(name), name, binding)))
       sessions_.wake(session.peer, context_.now);
@@ -283,10 +299,12 @@ void Inbound::on_asks(Session& session, Reader& in) {
     const auto [name, binding, request, in_flight] = ChannelAsk::take(in);
     if (!in.ok() || !can_ever_fit(request, name.track)) return in.fail();
     context_.grow_to_hold(name.sender);
-    Port* receiver = address(session, name, binding);
+    Port* receiver = residents_.receiver_of(name);
+    const bool was_dropped = receiver != nullptr && name.sender < context_.columns &&
+                             receiver->contacts.accepted_from(name.sender).mark < in_flight;
+    receiver = address(session, name, binding, was_dropped || request.next != 0);
     if (receiver == nullptr) continue;
-    if (receiver->mailbox.contact(name.sender).accepted.load().mark < in_flight)
-      receiver->correspondent(name.sender).turned_away = true;
+    if (was_dropped) receiver->correspondent(name.sender).turned_away = true;
     if (request.next == 0) continue;
     receiver->grants.request(name.sender, request, session.round_trip(), context_.now);
     grant_room(*receiver);
@@ -488,6 +506,7 @@ std::uint32_t Inbound::queue(Port& receiver, const RunHeader& run, const CodedRo
   if (const auto sign = run.alive_at != 0 ? expiry_.past(session.peer, run.alive_at) : std::nullopt)
     events_.note_accepted(sender, run.first.incarnation, *sign);
   receiver.inbox.publish(sender, {letter.mark.incarnation, letter.mark.number - 1}, queued);
+  receiver.turns.note_used(kIncoming, sender);
   receiver.resident.wake_for(arrival_reasons(receiver.track()));
   // A sender that asks for room could fill the queue meanwhile.
   if (receiver.track() != Track::ordinary || run.request) receiver.resident.wake_soon();
@@ -566,6 +585,8 @@ Gaps::Senders Inbound::senders_to(Port& port) const {
 }
 
 void Inbound::poll(Port& port) {
+  port.turns.tell_senders(
+      [&](ContactTurns::Waiter waiter) { return call_back(port, waiter.peer, waiter.machine); });
   senders_.clear();
   port.mailbox.port->heard.drain([&](std::size_t sender) {
     if (sender >= context_.columns) return;

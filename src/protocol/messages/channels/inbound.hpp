@@ -91,8 +91,10 @@ class Inbound {
   std::uint32_t queue(Port& receiver, const RunHeader& run, const CodedRow* row, Session& session,
                       Reader& in);
   [[nodiscard]] bool can_ever_fit(RoomRequest request, Track track) const;
-  [[nodiscard]] Port* addressee(ChannelName name, Binding binding) const;
-  Port* address(Session& session, ChannelName name, Binding binding);
+  [[nodiscard]] Port* addressee(MachineId machine, ChannelName name, Binding binding,
+                                bool brings_messages = true) const;
+  Port* address(Session& session, ChannelName name, Binding binding, bool brings_messages = true);
+  Time call_back(Port& receiver, WorkerId sender, MachineId machine);
   void owe_status(Port& receiver, WorkerId sender);
   [[nodiscard]] static bool has_room(Port& receiver, std::size_t kept, std::size_t payload_bytes);
   void grant_room(Port& receiver);

@@ -99,7 +99,7 @@ void Inbound::on_tallied_run(const RunHeader& run, const CodedRow* row, Session&
                              Reader& in) {
   ArrivedRun arrived{.channel = run.name};
   const Binding binding = run.binding;
-  Port* receiver = addressee(run.name, binding);
+  Port* receiver = addressee(session.peer, run.name, binding);
   const bool is_open = receiver != nullptr && receiver->reception(binding) == Reception::open;
   if (is_open) {
     const std::uint32_t letters = queue(*receiver, run, row, session, in);

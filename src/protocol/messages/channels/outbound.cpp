@@ -264,7 +264,7 @@ bool Outbound::send_some(Session& session, Work& work, ChannelName name, bool& w
   if (channel.scheduled_for != session.peer) return false;
   if (!can_send(*sender, channel, name.receiver) ||
       machine_of(channel, name.receiver) != session.peer ||
-      !sender->outbox.take_contact(name.receiver)) {
+      !sender->outbox.take_turn(name.receiver)) {
     channel.scheduled_for = kNoMachine;
     hold(*sender, name.receiver);
     return false;
@@ -428,8 +428,11 @@ void Outbound::apply(Port& sender, const ChannelStatus& status) {
   // Marks past `left` belong to a successor of this sender on another machine, and say nothing
   // about the messages here.
   const bool has_gaps = status.dropped > state.settled;
-  bool recorded =
-      status.confirmed > state.left || has_gaps || settle(status.confirmed, Fate::delivered);
+  // A reply that is queued can be lost only with its asker. So one that is stopped holds nothing.
+  const bool is_queued_for_good = sender.track() == Track::reply && status.accepted <= state.left &&
+                                  status.reception < Reception::ended;
+  const Mark delivered = is_queued_for_good ? status.accepted : status.confirmed;
+  bool recorded = delivered > state.left || has_gaps || settle(delivered, Fate::delivered);
   if (status.reception == Reception::forgotten || status.accepted > state.left) {
     recorded = recorded && settle(state.left, Fate::unknown);
     // Those that have yet to leave would be refused too, a round trip at a time.

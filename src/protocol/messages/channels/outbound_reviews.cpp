@@ -33,8 +33,10 @@ bool Outbound::fail_hopeless(Port& sender, WorkerId receiver) {
   // Nobody is told the fate of a reply, so it need not be found out.
   const bool needs_fates = sender.track() != Track::reply;
   if (needs_fates && channel.state.settled < channel.state.accepted) return true;
-  const Mark last = std::max(outbox.last_expired(channel),
-                             channel.bound() ? Mark{} : outbox.last_for_retired(receiver));
+  // A successor can use no reply, even if the queue is kept for it.
+  const Mark last = std::max(
+      {outbox.last_expired(channel), channel.bound() ? Mark{} : outbox.last_for_retired(receiver),
+       needs_fates ? Mark{} : outbox.last_for_ended(channel, destinations_.life(receiver))});
   if (last == Mark{}) return true;
   if (needs_fates && channel.bound()) {
     fates_.ask({sender.id, receiver, sender.track()}, channel.state.machine);
