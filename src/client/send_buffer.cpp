@@ -207,7 +207,7 @@ double SendBuffer::share_of_living(WorkerId receiver) const {
 bool SendBuffer::admits(WorkerId receiver, std::size_t blocks, std::size_t columns,
                         std::size_t counted_free) {
   constexpr std::size_t kSmallBlocks = 16;
-  const std::size_t held = receiver < queues_.size() ? queues_[receiver].blocks : 0;
+  const std::size_t held = held_by(receiver);
   // Once the fleet has grown, fewer blocks may be free than should be kept.
   if (held == 0 && blocks == 1) return free_blocks() != 0;
   const bool is_ordinary = held != 0 || blocks > kSmallBlocks;
@@ -216,15 +216,14 @@ bool SendBuffer::admits(WorkerId receiver, std::size_t blocks, std::size_t colum
   const std::size_t free = free_blocks() + counted_free;
   if (needed > free || (counted_free != 0 && reserve >= free_blocks())) return false;
   const std::size_t half = (limit_ - std::min<std::size_t>({limit_, columns, most_kept_})) / 2;
-  if (free + held + half >= limit_ || !is_ordinary) return true;
+  if (free + held + half >= limit_) return true;
   return needed + 2 * (limit_ - free - held - half) <= free ||
          needed + kept_for_living(receiver, half) <= free;
 }
 
 // The most that is sure to be admitted once the channel's own messages have gone.
 std::size_t SendBuffer::room_once_drained(WorkerId receiver, std::size_t columns) const {
-  const std::size_t free =
-      free_blocks() + (receiver < queues_.size() ? queues_[receiver].blocks : 0);
+  const std::size_t free = free_blocks() + held_by(receiver);
   return free - std::min(free, reserve_for(columns, busy_.size(), true));
 }
 
@@ -313,12 +312,28 @@ bool SendBuffer::take_spare() {
   return true;
 }
 
+// Busy channels take each block that comes free. Once they have passed a send on an idle channel by
+// a whole buffer, they drain. If it has no room even then, stuck ones have that, and they go on.
+bool SendBuffer::must_drain(WorkerId receiver, std::size_t columns) {
+  const auto is_owed = [&](WorkerId other) {
+    return held_by(other) == 0 && share_of_living(other) == 0;
+  };
+  if (!claims_.has_passed_over(limit_, is_owed)) return false;
+  if (held_by(receiver) != 0) return true;
+  claims_.forgive(limit_, [&](WorkerId other, std::size_t blocks) {
+    return other == receiver || admits(other, blocks, columns, 0);
+  });
+  return false;
+}
+
 // Of the message's blocks, `shared` are there already.
 [[gnu::noinline]] bool SendBuffer::find_room(WorkerId receiver, std::size_t blocks,
                                              std::size_t shared, std::size_t columns, Spare spare) {
   columns_ = columns;
   reclaim();
-  if (claims_.must_give_way(receiver, blocks, room_once_drained(receiver, columns))) return false;
+  if (claims_.must_give_way(receiver, blocks, room_once_drained(receiver, columns)) ||
+      must_drain(receiver, columns))
+    return false;
   do {
     while (admits(receiver, blocks, columns, shared)) {
       const std::uint32_t target = target_;

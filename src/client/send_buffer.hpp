@@ -92,6 +92,10 @@ class SendBuffer {
   [[nodiscard]] double share_of_living(WorkerId receiver) const;
   std::size_t kept_for_living(WorkerId receiver, std::size_t half);
   [[nodiscard]] std::size_t room_once_drained(WorkerId receiver, std::size_t columns) const;
+  [[nodiscard]] std::size_t held_by(WorkerId receiver) const {
+    return receiver < queues_.size() ? queues_[receiver].blocks : 0;
+  }
+  bool must_drain(WorkerId receiver, std::size_t columns);
   bool find_room(WorkerId receiver, std::size_t blocks, std::size_t shared, std::size_t columns,
                  Spare spare);
   bool take_spare();

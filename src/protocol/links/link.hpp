@@ -3,6 +3,7 @@
 
 #include <bitset>
 
+#include "base/pool.hpp"
 #include "knowledge/difference.hpp"
 #include "protocol/common/context.hpp"
 #include "protocol/links/link_health.hpp"
@@ -168,6 +169,9 @@ struct Link {
   // Records for the next frames. Bulk segments go last, and only so many at a time.
   Buffer control;
   std::size_t control_limit = kMaxControlBytes;
+  // For a window that only express segments have room in.
+  enum Sharer : std::uint8_t { kExpress, kOthers };
+  WeightedTurns<2> turns{{3, 1}};
   SegmentQueue express;
   SegmentQueue small;
   Buffer bulk;

@@ -501,7 +501,12 @@ Links::Load Links::choose_load(Link& link) const {
   const std::size_t limit = link.window.limit();
   std::size_t express =
       whole_records(link.express.unsent(), std::min(link.window.express_room(), half) / 2 + 1);
-  const std::size_t room = after(link.window.room(), express);
+  // Express segments alone can keep the others' part of the window full, so those then get a share.
+  const bool are_shut_out =
+      link.window.room() == 0 && express != 0 && link.small.size() + link.bulk.size() != 0;
+  const bool is_their_turn =
+      are_shut_out && link.turns.next([](std::size_t) { return true; }) == Link::kOthers;
+  const std::size_t room = is_their_turn ? 1 : after(link.window.room(), express);
   if (link.sliced.empty()) {
     const std::size_t small =
         whole_records(link.small.unsent(), std::min(room, after(half, express)));
@@ -509,6 +514,8 @@ Links::Load Links::choose_load(Link& link) const {
         std::min(std::clamp(link.window.express_room() / 8, kLeastBulkFrame, kMostBulkFrame), half);
     const std::size_t bulk =
         whole_records(link.bulk.bytes(), std::min(after(room, small), bulk_frame));
+    if (are_shut_out) link.turns.charge(Link::kExpress, express);
+    if (is_their_turn) link.turns.charge(Link::kOthers, small + bulk);
     if (express + small + bulk <= limit) return {.express = express, .small = small, .bulk = bulk};
     // On a narrow link one segment can take seconds, and signs of life must not wait that long.
     const auto slice = [&](SegmentQueue& queue, std::size_t count) {

@@ -91,8 +91,12 @@ class SendStream {
     return pace == 0 ? most_in_flight()
                      : std::min(most_in_flight(), std::max<std::size_t>(pace, kLeastPacedWindow));
   }
-  // The bytes of runs that may be on their way.
-  [[nodiscard]] std::size_t credit() const { return std::min<std::size_t>(window(), credit_); }
+  // The bytes of runs that may be on their way. Twice what the receiver has room for is enough to
+  // have it grant more, and what follows those runs then waits for one round trip.
+  [[nodiscard]] std::size_t credit() const {
+    const std::size_t allowed = std::max<std::size_t>(2 * (limit_ - acked_), Segment::kLeastCredit);
+    return std::min({window(), std::size_t{credit_}, allowed});
+  }
   // Whether another run may be appended. It then leaves at once, and meets only a short queue. So
   // its base is still kept when it is read, and no other record waits long behind it. Those others
   // cannot use up the credit.

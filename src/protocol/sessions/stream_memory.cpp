@@ -6,6 +6,8 @@ namespace hearsay {
 namespace {
 
 constexpr std::size_t kLeastForSmall = 256 << 10;
+// For a record that nobody has offered again. It may have expired, and holds up those behind it.
+constexpr Time kPlaceKeptFor = kSecond;
 
 }  // namespace
 
@@ -56,11 +58,19 @@ void StreamMemory::offer(Session& session, std::size_t lane_bytes) const {
 
 void StreamMemory::note_filled(Session& session, Time now) {
   for (Lane& lane : session.active_lanes()) count(session, lane, now);
-  const Session::Large& large = session.large;
+  Session::Large& large = session.large;
+  // A fill that ran out of room or time may not have come to the record that waits.
+  if (large.wanted == 0 && large.has_waited && session.user_waits_for_room) {
+    const auto own = std::ranges::find(waiting_, session.peer, &Waiter::machine);
+    if (own != waiting_.end() && now - own->asked_at < kPlaceKeptFor) {
+      large.wanted = own->bytes;
+      return;
+    }
+  }
   if (large.wanted == 0 || !large.has_waited) stop_waiting(session.peer);
   if (large.wanted == 0) return;
   const auto own = std::ranges::find(waiting_, session.peer, &Waiter::machine);
-  (own != waiting_.end() ? *own : waiting_.emplace_back()) = {session.peer, large.wanted};
+  (own != waiting_.end() ? *own : waiting_.emplace_back()) = {session.peer, large.wanted, now};
 }
 
 void StreamMemory::count(Session& session, Lane& lane, Time now) {

@@ -39,6 +39,7 @@ class StreamMemory {
   struct Waiter {
     MachineId machine = 0;
     std::size_t bytes = 0;
+    Time asked_at = 0;
   };
 
   [[nodiscard]] std::size_t left() const {

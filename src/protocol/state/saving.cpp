@@ -233,7 +233,7 @@ bool Saving::put_queued(Session& session, Store::Key key, Transfer& transfer) {
   const std::optional<Bytes> bytes = is_copy ? store_.read(key) : Bytes();
   if (!bytes) return false;
   transfer.queued = Send::nothing;
-  transfer.is_awaited = true;
+  if (!std::exchange(transfer.is_awaited, true)) transfer.awaited_since = context_.now;
   transfer.follows_copy |= is_copy;
   transfer.sent_at = context_.now;
   put_record(lane.out, is_copy ? Record::copy : Record::offer, [&] {
@@ -271,7 +271,7 @@ void Saving::on_receipt(MachineId machine, Reader& in) {
   if (transfer == nullptr || terms_.at(subject).set.term != given_in) return;
   Term& term = terms_.at(subject);
   const bool ends_copy = transfer->follows_copy;
-  if (asked_at == transfer->sent_at) transfer->is_awaited = transfer->follows_copy = false;
+  if (asked_at >= transfer->awaited_since) transfer->is_awaited = transfer->follows_copy = false;
   transfer->is_refused = receipt.compliance == Compliance::unable;
   if (transfer->is_refused) {
     placement_.pass_over(machine, subject, Placement::Fault::refuses);

@@ -89,6 +89,8 @@ class Saving {
     bool follows_copy = false;  // One may still be in the lane.
     Stamp held;
     Time sent_at = kLongAgo;
+    // Only offers follow what began the wait, so a receipt for any of them ends it.
+    Time awaited_since = kLongAgo;
     Time lacks_since = kEndOfTime;  // Or since its last step forward.
   };
   using Transfers = std::array<Transfer, kSetSize>;  // By place in the set.
