@@ -1,9 +1,9 @@
 # The least `agent_memory` that `fleet check` gives for requests is too small
 
 - Rank: 2
-- State: open
+- State: fixed
 - Found by: an independent tester (a model)
-- Test: none yet
+- Test: `LeastBounds.AreEnoughBesideTheFilesOtherBound` in tests/sim/plan_floors_test.cpp
 - Cost: none
 
 ## How it shows
@@ -20,3 +20,7 @@ Cause (read): `least_bounds` in memory_plan.cpp computes both figures with `work
 rises with `worker_memory`. `check_side_tracks` and `plan_memory` use the file's own.
 
 CONTROL=1 adds 8 MiB.
+
+## Fix
+
+Each figure is now found beside the file's own value of the other bound.

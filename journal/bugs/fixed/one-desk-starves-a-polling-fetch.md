@@ -1,10 +1,10 @@
 # Where the plan leaves one desk, a frequent fetcher starves a snapshot that polls
 
 - Rank: 2
-- State: open
+- State: fixed
 - Found by: an independent tester (a model)
-- Test: none yet
-- Cost: none
+- Test: `PlanFloors.ArePaidAtEverySizeThatTheDefaultBoundsHold` in tests/sim/plan_floors_test.cpp
+- Cost: 180 KB of the agent
 
 ## How it shows
 
@@ -21,3 +21,7 @@ Cause (read): plan_memory drops desks down to one, for the sake of send buffers.
 lease is then 100 ms at most. The other client takes the desk, which voids the answers that wait on it.
 
 CONTROL=1 has 16 workers a machine.
+
+## Fix
+
+[The plan pays for floors first](../../floors-in-the-plan.md), and one is two desks. A run folder that has only one keeps it until it is made again, and so does a machine within 180 KB of its least bound.

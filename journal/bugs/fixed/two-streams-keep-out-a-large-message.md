@@ -1,10 +1,10 @@
 # Two streams of a worker keep its large message out of the send buffer
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model)
-- Test: none yet
-- Cost: none
+- Test: `BesideStreams.OfItsOwnSenderALargeMessageFindsRoom` in tests/sim/fair_shares_test.cpp
+- Cost: while such a send waits, its sender's streams drain once for each bufferful
 
 ## How it shows
 
@@ -21,3 +21,7 @@ Cause (read): a waiting send claims room only against its own channel (RoomClaim
 channels leave a third of the buffer free, less a block for each worker of the fleet, and they take each block that comes free.
 
 CONTROL=1 has one stream.
+
+## Fix
+
+Once other channels have passed a waiting send by a whole buffer, and its own channel is idle and its receiver alive, busy channels take no more until they have drained. If it has no room even then, stuck channels have that, and the others may pass it by another buffer.

@@ -1,9 +1,9 @@
 # Once a keeper's receipts take over 2 s, a busy publisher saves nothing
 
 - Rank: 2
-- State: open
+- State: fixed
 - Found by: an independent tester (a model)
-- Test: none yet
+- Test: `FarKeepers.SaveThoughEachReceiptComesAfterARetry` in tests/sim/fair_shares_test.cpp
 - Cost: none
 
 ## How it shows
@@ -23,3 +23,7 @@ Cause (traced): src/protocol/state/saving.cpp. After `resend_after` (2 s), `Savi
 the transfer a new `sent_at`. `on_receipt` ends the wait only if `asked_at == transfer->sent_at`. With receipts later than 2 s,
 each answers an earlier offer than the last, so `is_awaited` stays set: offers go out every 2 s, and never another copy.
 Ending the wait on a receipt for anything sent since the copy cures it, for logs too (CURE_B in trace-and-cures.patch).
+
+## Fix
+
+A retry no longer voids the answer to the try before it: a receipt for anything sent since the wait began ends it.

@@ -1,10 +1,10 @@
 # At some sizes that `fleet check` passes, no log opens
 
 - Rank: 2
-- State: open
+- State: fixed
 - Found by: an independent tester (a model)
-- Test: none yet
-- Cost: none
+- Test: `PlanFloors.ArePaidUnderEveryBoundThatIsNotWarnedOf` in tests/sim/plan_floors_test.cpp
+- Cost: 2 MiB of each bound, which comforts had
 
 ## How it shows
 
@@ -22,3 +22,7 @@ Cause (read): plan_memory (src/protocol/common/memory_plan.cpp) gives a new run 
 back for logs. `has_room_for_logs` gets what that rounding happens to leave, and `fleet check` does not look at it.
 
 CONTROL=1: two workers are added to each machine.
+
+## Fix
+
+[The plan pays for floors first](../../floors-in-the-plan.md), so the first log no longer lives on what rounding leaves. Further logs still take their room from send buffers, and are refused while those are full.

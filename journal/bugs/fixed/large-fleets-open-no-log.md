@@ -1,10 +1,10 @@
 # With default bounds, most fleets of over 5,000 workers can open no log
 
 - Rank: 2
-- State: open
+- State: fixed
 - Found by: an independent tester (a model)
-- Test: none yet
-- Cost: none
+- Test: `PlanFloors.ArePaidAtEverySizeThatTheDefaultBoundsHold` in tests/sim/plan_floors_test.cpp
+- Cost: 2 MiB of each bound, which comforts had
 
 ## How it shows
 
@@ -22,3 +22,7 @@ Cause (read): it is not the rounding of `agent_memory` that stops logs at 28 wor
 on contacts and on the mapping of the view. For `kWorkerLogBytes` it takes back only send blocks, which yield 1.8 of those 2.1 MiB.
 
 CONTROL=1 lists 500 machines.
+
+## Fix
+
+[The plan pays for floors first](../../floors-in-the-plan.md), and one is a log with its reader, in both bounds. `fleet check` warns where that does not fit.

@@ -1,10 +1,10 @@
 # Once busy clients hold all of a server's urgent contacts, no other client gets a turn
 
 - Rank: 2
-- State: open
+- State: fixed
 - Found by: an independent tester (a model)
-- Test: none yet
-- Cost: none
+- Test: `ContactTurns.BusySendersGiveWayToOneThatWaits` in tests/sim/contact_turns_test.cpp
+- Cost: a run of each holder is sent again in a recall
 
 ## How it shows
 
@@ -22,3 +22,7 @@ Cause (read): Port::release_contact folds only a contact that is at rest, and a 
 refuses the others, which have no place in RoomGrants' queue or any other. Nothing makes a holder give way.
 
 CONTROL=1 spreads the same load over 300 clients.
+
+## Fix
+
+Contacts now have [a floor, a line and a recall](../../floor-line-recall.md). A sender that finds none gets a place, and is called back. Once a line has stood for half a second, holders are turned away until their letters have been read.

@@ -1,10 +1,10 @@
 # The urgent track deadlocks for good once workers' pools of contacts are full of outgoing channels
 
 - Rank: 2
-- State: open
+- State: fixed
 - Found by: an independent tester (a model)
-- Test: none yet
-- Cost: none
+- Test: `ContactTurns.PoolsThatAnOutageFilledDoNotWaitForEachOther` in tests/sim/contact_turns_test.cpp
+- Cost: an eighth fewer peers with unsettled messages in a full pool
 
 ## How it shows
 
@@ -25,3 +25,9 @@ outgoing channels, each waits for another. The receivers run and answer, so noth
 tracks of 1,000 x 8 and 500 x 12 have such pools too, and the ordinary track of 2,000 x 8 has one of 3,074.
 
 It needs 7 GB of memory and about 6 cores. CONTROL=1 leaves the outage out.
+
+## Fix
+
+Contacts now have [a floor, a line and a recall](../../floor-line-recall.md). Each way keeps an eighth of the pool, and only the worker itself frees the incoming part, so there is no cycle.
+
+A pool that is deadlocked already has no such floor. A higher `agent_memory` lets it grow one.

@@ -1,10 +1,10 @@
 # Small streams to a machine keep a large message to it from ever leaving
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model)
-- Test: none yet
-- Cost: none
+- Test: `ALargeRecord.KeepsItsPlaceInLineThroughAFillThatDoesNotComeToIt` in tests/sim/fair_shares_test.cpp
+- Cost: a large record that has expired can hold up the line for a second
 
 ## How it shows
 
@@ -23,3 +23,9 @@ ends when the small lane's credit does, and ReadyChannels::end_round puts the wa
 most fills never reach it, and the session goes to the back of the queue again and again. A slice that ends does the same.
 
 CONTROL=1 leaves the small streams out.
+
+## Fix
+
+A session keeps its place through any fill that leaves work undone. It loses it only once its record has not been offered for a second.
+
+A simulated fleet with the same streams did not show the bug, so the test plays the fills itself.

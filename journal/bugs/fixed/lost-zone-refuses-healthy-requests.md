@@ -1,10 +1,10 @@
 # Requests to a lost zone fill the urgent buffer, so that those to healthy workers are refused
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model)
-- Test: none yet
-- Cost: none
+- Test: `DeadReceivers.LeaveRoomForRequestsToTheLiving` in tests/sim/fair_shares_test.cpp
+- Cost: a first message of up to 4 KB to a dead receiver can be refused sooner
 
 ## How it shows
 
@@ -23,3 +23,7 @@ take them all. The ordinary track does the same: with 12,480 blocks and 1,500 de
 refused. 500 x 8 has 13,760 blocks, and 1,333 receivers in a zone.
 
 CONTROL=1 kills nothing.
+
+## Fix
+
+The third that is kept for the living now binds small first messages too. Only a message of one block is exempt, since each channel has its own block for that.

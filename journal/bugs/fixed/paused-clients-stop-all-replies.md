@@ -1,9 +1,9 @@
 # Some hundreds of stopped clients keep a server from replying to anyone
 
 - Rank: 2
-- State: open
+- State: fixed
 - Found by: an independent tester (a model)
-- Test: none yet
+- Test: `StoppedAskers.HoldUpNoReplyToAnother` in tests/sim/contact_turns_test.cpp
 - Cost: none
 
 ## How it shows
@@ -21,3 +21,9 @@ Cause (read): a reply that its asker's agent has queued keeps its channel open u
 outcome. An open channel keeps its contact (Outbox::release_channel), so Outbound::send_some finds no place for any other reply.
 
 CONTROL=1 stops only 100 of them.
+
+## Fix
+
+A reply that is in its asker's queue can be lost only with that asker, so it now counts as delivered, and its contact can be folded.
+
+Urgent and ordinary messages need their outcomes, so stopped receivers of those [still hold contacts](../stopped-receivers-hold-contacts.md).

@@ -1,10 +1,10 @@
 # Urgent load within a machine stops its ordinary messages
 
 - Rank: 2
-- State: open
+- State: fixed
 - Found by: an independent tester (a model)
-- Test: none yet
-- Cost: none
+- Test: `WithinAMachine.UrgentLoadLetsAnOrdinaryMessagePass` in tests/sim/fair_shares_test.cpp
+- Cost: 128 KiB more in a machine's session with itself
 
 ## How it shows
 
@@ -20,3 +20,7 @@ Cause (read): only Sessions::prepare sets `has_express`, and it is never called 
 tracks share that small lane, and Outbound::fill lets the side tracks fill it first, every time. Nothing is kept for ordinary channels.
 
 CONTROL=1 sends the same load as ordinary messages.
+
+## Fix
+
+That session now has an express lane too, so neither kind can fill the other's. Any new session has one from its start, and not only from its first quiet moment.

@@ -1,10 +1,10 @@
 # Urgent streams on a narrow link shut out ordinary messages, saves and fetches
 
 - Rank: 2
-- State: open
+- State: fixed
 - Found by: an independent tester (a model)
-- Test: none yet
-- Cost: none
+- Test: `BesideStreams.OfUrgentMessagesOnANarrowLinkAnOrdinaryOnePasses` in tests/sim/fair_shares_test.cpp
+- Cost: urgent streams leave a quarter of a full link to others that wait
 
 ## How it shows
 
@@ -21,3 +21,7 @@ Cause (read): Links::choose_load means to give "each kind a segment in every fra
 Express segments go by the larger `express_room`, and keep more in flight than `fed_`, so `room` stays 0 and the other kinds get none.
 
 CONTROL=1 sends the same streams as ordinary messages.
+
+## Fix
+
+While only express segments have room in a link's window, the others get one byte for each three of theirs. Light urgent traffic earns them little, so it waits no longer than before.
