@@ -101,8 +101,13 @@ Result<> check_last_state_folder(const Fleet& fleet, const MachineEntry& machine
   const auto last = last_state_folder(paths.run, fleet, machine);
   if (!last) return {};
   const std::filesystem::path& state = *last;
-  std::error_code ignored;
-  if (!exists(state / kRecordName, ignored) || equivalent(state, paths.state, ignored)) return {};
+  std::error_code error;
+  if (state == weakly_canonical(paths.state, error) || state == paths.state ||
+      equivalent(state, paths.state, error))
+    return {};
+  // The old one may only be out of this container's sight. It has been moved if the record has.
+  if (exists(paths.state / kRecordName, error) && !exists(state / kRecordName, error) && !error)
+    return {};
   return fail(paths.refuse_state_folder("the last agent's is " + state.native()));
 }
 

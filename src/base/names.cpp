@@ -108,17 +108,18 @@ std::string_view explain(StateObstacle obstacle) {
        "will not run, give them up with `hearsay fleet write-off`, and copy that file to every "
        "machine; a fleet of one or two "
        "needs `hearsay fleet recover` unless it starts where `init` ran",
-       "too few witnesses are in reach: start them or mend their disks, give up those that are "
-       "gone for good with `hearsay fleet write-off`, or if most have lost their disks, run "
+       "too few witnesses are in reach: start them or mend their disks, retire those that are "
+       "gone for good and give them up with `hearsay fleet write-off`, or if most have lost their "
+       "disks, run "
        "`hearsay fleet recover`; a joinable fleet of one or two needs that after a boot",
        "the machines that keep this state cannot be read: start them or mend their disks, "
-       "or give up those that are gone for good with `hearsay fleet write-off`",
+       "or retire those that are gone for good and give them up with `hearsay fleet write-off`",
        "too few machines can take a copy: start them or mend their disks, or retire those "
        "that are gone for good",
        "the fleet record does not have this worker on this machine: see the agent's log",
        "a machine takes seconds over a copy: check its link and its disk",
-       "every machine that keeps its log lacks pages of it: unless they can mend each other, put "
-       "back on one of them the file that their agents' logs name, or use `hearsay log restore`",
+       "every machine that keeps its log lacks pages of it: unless they can mend each other, mend "
+       "one of them from a backup as its agent's log says, or use `hearsay log restore`",
        "the worker keeps its state in a log, which `open_log` and `read_log` read"});
 }
 

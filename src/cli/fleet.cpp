@@ -129,7 +129,7 @@ template <Edit Change>
 Exit edit(const Options& options) {
   constexpr int kMostTries = 4;
   const EditLock lock(options.fleet);
-  const std::string text = must(read_config(options.fleet, Readers::anyone));
+  const std::string text = must(read_fleet_text(options.fleet));
   auto [edited, report] = write_edited(text, Change, options);
   std::optional<RunningFleet> running = running_fleet(options.fleet);
   Options rest = options;
@@ -325,8 +325,13 @@ std::string retire_machine(Fleet& fleet, const Options& options) {
 
 std::string write_off(Fleet& fleet, const Options& options) {
   const MachineEntry* machine = fleet.machine(options.machine);
-  if (machine == nullptr || !machine->retired)
-    throw Failure(Exit::usage, "there is no retired machine named " + quote(options.machine));
+  if (machine == nullptr || !machine->retired) {
+    throw Failure(
+        Exit::usage,
+        "there is no retired machine named " + quote(options.machine) +
+            (machine != nullptr ? ": first run `hearsay fleet retire machine " + machine->name + "`"
+                                : ""));
+  }
   if (!options.loses_state) check_keeps_no_last_copy(options.fleet, machine->name);
   editable(fleet.machines, *machine).written_off = true;
   editable(fleet.machines, *machine).loses_state |= options.loses_state;

@@ -101,7 +101,7 @@ Manifest::Entry read_log_file(const std::filesystem::path& file,
     }
   }
   Manifest::Entry entry = in.entry();
-  if (!pending.empty()) entry.checksum = kNoRecords;
+  if (!pending.empty()) entry.checksum = "none";  // Whatever the sum, these are no records.
   return entry;
 }
 

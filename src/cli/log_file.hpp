@@ -10,8 +10,6 @@ namespace hearsay::cli {
 
 // After the worker's name. No name has its first character, so no release takes it for a state.
 inline constexpr std::string_view kLogFileSuffix = "+log";
-// In place of the checksum of a file that is no row of whole records.
-inline constexpr std::string_view kNoRecords = "none";
 
 struct SavedLog {
   std::filesystem::path file;

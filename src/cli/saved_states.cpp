@@ -93,12 +93,9 @@ void check_against(std::map<std::string, Manifest::Entry>& list, const std::stri
     refuse(place, "this is damaged: its checksum is not the one that was saved");
 }
 
-SavedLog check_log(std::optional<Manifest>& manifest, const fs::path& file,
-                   const std::string& name) {
+SavedLog check_log(Manifest& manifest, const fs::path& file, const std::string& name) {
   SavedLog log{file, read_log_file(file, [](Bytes) {})};
-  if (manifest) check_against(manifest->logs, one_line(file.string()), name, log.entry);
-  if (log.entry.checksum == kNoRecords)
-    refuse(one_line(file.string()), "this is cut short or damaged: its last record is not whole");
+  check_against(manifest.logs, one_line(file.string()), name, log.entry);
   return log;
 }
 
@@ -130,7 +127,9 @@ class SavedReader {
       const std::string place = one_line(file.string());
       if (!fs::is_regular_file(file)) refuse(place, "this is not a file");
       if (name.ends_with(kLogFileSuffix)) {
-        read_log(manifest, place, file);
+        if (!manifest)
+          refuse(place, fmt::format("without {}, no log can be checked", kManifestName));
+        read_log(*manifest, place, file);
         continue;
       }
       check_size(place, fs::file_size(file));
@@ -144,7 +143,9 @@ class SavedReader {
           "it has no {}, so files that are damaged or missing cannot be seen", kManifestName));
     }
     const auto miss = [&](const std::string& name) {
-      require_unchecked(fmt::format("its file {} is missing", quote(name)));
+      if (!fs::exists(folder / ('.' + name)))
+        refuse(one_line((folder / name).string()), "this file is missing");
+      require_unchecked(fmt::format("its file {} has been set aside", quote(name)));
     };
     for (const auto& [name, entry] : manifest->states) miss(name);
     for (const auto& [name, entry] : manifest->logs) miss(name + std::string(kLogFileSuffix));
@@ -191,7 +192,7 @@ class SavedReader {
   SavedStates states;
 
  private:
-  void read_log(std::optional<Manifest>& manifest, const std::string& place, const fs::path& file) {
+  void read_log(Manifest& manifest, const std::string& place, const fs::path& file) {
     std::string name = file.filename();
     name.resize(name.size() - kLogFileSuffix.size());
     const SavedLog log = check_log(manifest, file, name);
@@ -380,7 +381,7 @@ SavedLog read_saved_log(const fs::path& folder, const std::string& worker) {
   std::optional<Manifest> manifest = read_manifest(folder);
   if (!manifest) refuse(folder, "this is no folder of `hearsay snapshot --out`");
   if (!manifest->logs.contains(worker)) refuse(folder, "it has no log of " + quote(worker));
-  return check_log(manifest, folder / (worker + std::string(kLogFileSuffix)), worker);
+  return check_log(*manifest, folder / (worker + std::string(kLogFileSuffix)), worker);
 }
 
 }  // namespace hearsay::cli

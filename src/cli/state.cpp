@@ -37,13 +37,25 @@ std::string read_input(std::size_t limit) {
   return input;
 }
 
+[[noreturn]] void refuse_log(const std::string& worker) {
+  throw Failure(Exit::usage, worker + " keeps a log: to drop that, give --replace");
+}
+
+// Opening would end the word of a crash, so a log that is plainly there is refused before.
+void refuse_known_log(const Names& names, const std::string& name) {
+  const WorkerEntry* worker = names.fleet().worker(name);
+  if (worker == nullptr) return;
+  const Published found = find_published(*observe(names), std::array{worker->id});
+  const State* version = found.version_of(worker->id);
+  if (version != nullptr && version->obstacle == StateObstacle::kept_as_log) refuse_log(name);
+}
+
 // Only an open worker can be sure, since an earlier incarnation may otherwise still commit.
 void require_no_log(Worker& worker, const PublishOptions& options) {
   const Result<State> state = worker.resume(deadline_after(options.timeout));
   if (state) return;
   std::ignore = worker.close(Clock::now());
-  if (state.error().code == Errc::incompatible)
-    throw Failure(Exit::usage, options.worker + " keeps a log: to drop that, give --replace");
+  if (state.error().code == Errc::incompatible) refuse_log(options.worker);
   if (state.error().code != Errc::timed_out) throw Failure(state.error());
   throw Failure(Exit::timed_out,
                 fmt::format("nothing was published, since {} may keep a log, which only --replace "
@@ -59,6 +71,8 @@ Exit publish_state(const PublishOptions& options) {
   if (state.size() > limit) {
     throw Failure(Exit::usage, "the state is over max_state_bytes, which is " + rough_size(limit));
   }
+  if (!options.replace)
+    refuse_known_log(names_for(options.fleet, options.worker, options.timeout), options.worker);
   const auto worker = open_worker({.fleet = options.fleet, .name = options.worker},
                                   Role::only_sends, options.timeout);
   if (!options.replace) require_no_log(*worker, options);

@@ -150,6 +150,16 @@ Result<std::string> read_config(const std::filesystem::path& file, Readers reade
   return scan_config(file, readers, append).map([&] { return std::move(text); });
 }
 
+Result<std::string> read_fleet_text(const std::filesystem::path& file) {
+  Result<std::string> text = read_config(file, Readers::anyone);
+  if (std::error_code ignored; !text && is_directory(file, ignored)) {
+    text.error().detail +=
+        "; give a fleet file, which a machine that has joined keeps as "
+        "<state_dir>/<machine>/fleet.toml, by default under /var/lib/hearsay";
+  }
+  return text;
+}
+
 Result<> write_config(const std::filesystem::path& file, std::string_view text, Readers readers,
                       Outlasts outlasts) {
   return replace(file, text, outlasts, [&](int fd) -> Result<> {

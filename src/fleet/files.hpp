@@ -12,6 +12,8 @@ enum class Readers : std::uint8_t { anyone, owner };
 // With `Readers::owner`, refuses a file that others have any access to, except that the group of
 // a file that root owns may read it. Fails with `bad_config`.
 Result<std::string> read_config(const std::filesystem::path& file, Readers readers);
+// The same for a fleet file, whose default may be a run folder.
+Result<std::string> read_fleet_text(const std::filesystem::path& file);
 // The same, a part at a time. `size` is what the whole file is expected to have.
 using TakePart = std::function<void(std::string_view part, std::size_t size)>;
 Result<> scan_config(const std::filesystem::path& file, Readers readers, const TakePart& take);

@@ -407,7 +407,7 @@ Result<Fleet> load_fleet(const std::filesystem::path& file) {
 }
 
 Result<Fleet> load_fleet_and_text(const std::filesystem::path& file, std::string& text) {
-  auto read = read_config(file, Readers::anyone);
+  auto read = read_fleet_text(file);
   if (!read) return fail(read.error());
   text = std::move(*read);
   if (text.empty()) {

@@ -64,6 +64,31 @@ def test_nor_does_a_link_that_now_leads_to_a_copy(shell):
     assert "the last agent's is" in shell.run("agent -f current/fleet.toml", 3)
 
 
+def test_a_state_folder_that_is_out_of_sight_must_have_been_moved_here(shell):
+    shell.boot("--machines 1")
+    shell.run("log append --as w1 precious")
+    shell.agents["m0"].terminate()
+    shell.agents["m0"].finish()
+    (shell.folder / "next").mkdir()
+    for name in ("fleet.toml", "fleet.key"):
+        shutil.copy(shell.folder / name, shell.folder / "next")
+    hidden = (shell.folder / "fleet.state").rename(shell.folder / "hidden")
+    assert "the last agent's is" in shell.run("agent -f next/fleet.toml", 3)
+    hidden.rename(shell.folder / "next" / "fleet.state")
+    shell.start("agent -f next/fleet.toml")
+    assert shell.until("log read w1") == "precious\n"
+
+
+def test_a_publish_that_is_refused_leaves_a_crash_as_it_was(shell):
+    shell.boot("--machines 1")
+    shell.run("log append --as w0 precious")
+    shell.listener("w0").kill()
+    eventually(lambda: shell.cause("w0") == "crashed")
+    before = shell.json("why w0", None)["incarnation"]
+    shell.run("publish --as w0 oops", 2)
+    assert (shell.cause("w0"), shell.json("why w0", None)["incarnation"]) == ("crashed", before)
+
+
 def test_a_standby_outlasts_a_file_that_is_written_in_place(shell):
     shell.boot("--machines 1")
     standby, file = stand_by(shell), shell.folder / "fleet.toml"
@@ -120,3 +145,10 @@ def test_a_command_about_state_waits_for_its_agent_as_long_as_it_is_told(shell):
     writer.wait_for("waiting 50 s more")
     shell.start_agents("m0")
     assert writer.finish() == 0
+
+
+def test_refusals_name_the_step_that_is_missing(shell):
+    shell.run("init --machines 3")
+    assert "fleet retire machine m1" in shell.run("fleet write-off m1", 2)
+    for command in ("key add", "fleet add worker w9 --on m0"):
+        assert "<state_dir>/<machine>/fleet.toml" in shell.run(f"{command} -f {shell.folder}", 3)

@@ -52,27 +52,28 @@ def test_logs_are_restored_whole_and_only_once(shell, saved, other):
     assert read(other, "w1") == b"later\n"
 
 
-def test_a_log_that_is_damaged_restores_nothing(saved, other):
+def test_a_log_that_is_damaged_or_missing_restores_nothing(saved, other):
     other.boot("--machines 1 --workers 4")
     whole = (saved / "w0+log").read_bytes()
     for name, contents, words in [
         ("w0+log", whole[: 4 + whole[0]], "cut short"),
         ("w0+log", whole[:-1] + b"?", "damaged"),
         ("w0+log", b"\xff" * len(whole), "damaged"),
+        ("w0+log", None, "missing"),
         ("w3+log", b"", "not in"),
+        (".manifest.json", None, "no log can be checked"),
     ]:
         copy = shutil.copytree(saved, other.folder / "copy")
-        (copy / name).write_bytes(contents)
+        (copy / name).unlink() if contents is None else (copy / name).write_bytes(contents)
         assert words in other.run("restore copy --unchecked", 2)
         shutil.rmtree(copy)
     other.run("fetch w2", 1)
 
 
-@pytest.mark.parametrize("gone", [["w1+log", "w2"], ["w1+log", "w2", ".manifest.json"]])
-def test_the_rest_of_a_damaged_backup_is_taken_only_when_asked_for(saved, other, gone):
+def test_the_rest_of_a_damaged_backup_is_taken_only_when_asked_for(saved, other):
     other.boot("--machines 1 --workers 4")
-    for name in gone:
-        (saved / name).unlink()
+    for name in ("w1+log", "w2"):
+        (saved / name).rename(saved / f".{name}")
     assert "give --unchecked. Nothing was restored" in other.run(f"restore {saved}", 2)
     whole = (saved / "w0+log").read_bytes()
     (saved / "w0+log").write_bytes(whole[:-1])

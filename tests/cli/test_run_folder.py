@@ -25,7 +25,8 @@ def test_an_agent_outlives_a_file_that_a_worker_cuts_short(shell, name, size):
     os.truncate(run_folder(shell) / name, size)
     shell.run("send --as w1 --to w0 --timeout 300ms", None, stdin=b"lost\n")
     reader.kill()
-    shell.run("publish --as w2 --replace after")
+    # With no `state` nothing can be looked up, and so no log ruled out.
+    shell.run("publish --as w2 after" + " --replace" * (name == "state"))
     assert shell.agents["m0"].poll() is None
 
 

@@ -18,4 +18,6 @@ Steps: a backup folder has one log and one published state. Every disk is lost, 
 
 ## Fix
 
-`--unchecked` takes a folder that lacks files, and checks the others. So the manual now says to move only the damaged file out. For those who have followed the old words, it also takes a log with no manifest, if its last record is whole.
+The manual now says to put a dot before the damaged file's name, which destroys nothing. `--unchecked` then takes the other files, and checks them all.
+
+The first fix took any folder that lacked files, and logs with no manifest. A second reader saw that a log cut at a record's end was then restored in part, so both are refused as before.

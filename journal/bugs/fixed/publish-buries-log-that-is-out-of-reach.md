@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model)
 - Test: `test_publish_leaves_a_log_that_it_cannot_look_up`
-- Cost: Without `--replace`, `publish` waits for a sure lookup, and publishes nothing while the state is out of reach. A refusal begins and closes an incarnation
+- Cost: Without `--replace`, `publish` waits for a sure lookup, and publishes nothing while the state is out of reach. Such a refusal begins and closes an incarnation
 
 ## How it showed
 

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model)
 - Test: `test_a_copy_of_the_fleet_file_elsewhere_starts_no_agent_on_an_empty_disk`
-- Cost: To change `state_dir` while the old folder exists, the run folder must be removed, as the manual always said
+- Cost: To change `state_dir` without moving the folder, the run folder must be removed, as the manual always said
 
 ## How it showed
 
@@ -20,4 +20,4 @@ A standby made the state folder that its own file named, and nothing compared th
 
 A standby is ready only if the running agent holds the lock of the standby's own state folder. Paths cannot tell: in another container the same path may be another volume, and another path the same one.
 
-A plain start has no running agent to go by. It is refused if the run folder's `setup` names another state folder that still has the machine's incarnation record. After a boot the run folder is gone, and nothing shows the old folder: the machine then counts as one with an empty disk, as the manual says.
+A plain start has no running agent to go by. It is refused if the run folder's `setup` names another state folder, unless the machine's incarnation record has been moved from there to the new one. At first it passed if it could not see the old folder, as another container cannot. After a boot the run folder is gone, and nothing shows the old folder: the machine then counts as one with an empty disk, as the manual says.
