@@ -4,6 +4,7 @@
 #include "client/log_owner.hpp"
 #include "client/log_reader.hpp"
 #include "client/log_writer.hpp"
+#include "client/resuming.hpp"
 #include "client/room_visit.hpp"
 
 namespace hearsay {
@@ -92,8 +93,7 @@ class RoomLog final : public OpenLog {
     if (result || result.error().code != Errc::timed_out) return result;
     std::string& detail = result.error().detail;
     if (reader_ && reader_->impasse()) {
-      detail = "the deadline passed before the saved state was certain, since " +
-               std::string(explain(reader_->impasse().obstacle));
+      detail = explain_uncertainty(reader_->impasse().obstacle);
     } else if (reader_ && reader_->trouble() != LogTrouble::none) {
       detail = error_of(reader_->trouble()).detail;
     } else if (detail.empty()) {
@@ -160,8 +160,11 @@ Result<> RoomLog::try_find_commit() {
   if (!is_in_service()) return inquire();
   if (opened && !visit_->view().is_of(subject_, reader_->stamp().incarnation))
     return fail(Errc::unknown_worker, "that incarnation was another worker's");
-  if (opened && own_ != nullptr) opened = begin_writing(*ring);
-  return opened;
+  if (!opened) return opened;
+  if (own_ != nullptr) return begin_writing(*ring);
+  LogOwner::note_fetched(visit_->handle(), column_of(subject_), reader_->stamp(),
+                         reader_->reached());
+  return {};
 }
 
 Result<> RoomLog::try_open() {
@@ -185,7 +188,9 @@ Result<> RoomLog::try_open() {
 
 Result<> RoomLog::begin_writing(std::size_t ring) {
   const std::size_t max_state_bytes = visit_->view().header->geometry.state.max_state_bytes;
-  LogWriter writer(visit_->access(), ring, reader_->head(), LogLimits::within(max_state_bytes));
+  Result<LogAccess> access = visit_->access_to_ring(ring);
+  if (!access) return fail(access.error());
+  LogWriter writer(std::move(*access), ring, reader_->head(), LogLimits::within(max_state_bytes));
   writer.follow_quota();
   // Its set could never change while it had to hand on a head that no member has whole.
   if (reader_->replaces_damaged()) writer.outlive_earlier();

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <hearsay/types.hpp>
+#include <memory>
 
 #include "ipc/log_room.hpp"
 
@@ -14,6 +15,13 @@ struct LogAccess {
   std::function<void()> call;
   // Copies from a desk's area, which the agent may free at any time. What it has freed is zeros.
   std::function<void(const std::byte* from, std::span<std::byte> into)> copy;
+  // A writer's own, if only the room's header is mapped at its base.
+  std::shared_ptr<std::byte> ring_area = {};
+
+  [[nodiscard]] std::byte* ring_page(std::size_t ring, PageNumber page) const {
+    std::byte* const in_room = room.ring_page(ring, page).data();
+    return ring_area ? ring_area.get() + (in_room - room.ring_area(ring).data()) : in_room;
+  }
 };
 
 // Of a ring: no later commit of its run can be saved.

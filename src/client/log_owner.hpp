@@ -16,6 +16,13 @@ struct LogOwner {
     if (observer->origin_.forked()) return fail(Errc::forked);
     return observer->check_in();
   }
+  // As in `SnapshotOwner`.
+  static void note_fetched(Queries& handle, WorkerId column, Stamp version, Stamp event) {
+    if (auto* const worker = dynamic_cast<SeatedWorker*>(&handle)) {
+      worker->consult(
+          [&](const ViewReader& reader, Time) { reader.note_fetched(column, version, event); });
+    }
+  }
   // For a `WaitLimit`.
   static const std::atomic<bool>* are_waits_short(Queries& handle) {
     auto* const worker = dynamic_cast<SeatedWorker*>(&handle);

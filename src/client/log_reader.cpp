@@ -2,6 +2,7 @@
 
 #include "base/error.hpp"
 #include "client/resuming.hpp"
+#include "client/versions.hpp"
 #include "ipc/state.hpp"
 
 namespace hearsay {
@@ -39,6 +40,7 @@ bool LogReader::keep_desk(Time now) {
   if (desk_ && move_lease(lease_, lease_.number)) return true;
   forget_asks();
   seated_at_ = now;
+  has_had_pages_ = false;
   for (desk_ = 0; *desk_ < usable_desks_; ++*desk_) {
     const DeskLease other = desk().lease.load();
     // One that ends too far ahead is from before a step of the clock.
@@ -51,11 +53,20 @@ bool LogReader::keep_desk(Time now) {
   return false;
 }
 
-// Only once the turn has brought pages, so that readers get on however slow their source is.
-bool LogReader::is_turn_over(Time now) const {
-  if (taken_ == 0 || now - seated_at_ < kTurn) return false;
+bool LogReader::is_desk_wanted(Time now) const {
   const Time wanted_at = access_.room.header().desk_wanted_at.load();
   return wanted_at > now - kTurn && wanted_at < now + kTurn;
+}
+
+// Pages that it has asked for are pulled whether or not it stays, so it takes them first, unless
+// they have all lain there for another turn.
+bool LogReader::has_wound_down(Time now) {
+  if (asks_.empty()) return true;
+  const auto is_answered = [&](const LogAsk& ask) {
+    return desk().places[ask.serial % kLogDeskPlaces].answer.load().ask == ask;
+  };
+  if (!std::ranges::all_of(asks_, is_answered)) awaited_at_ = now;
+  return now - awaited_at_ >= kTurn;
 }
 
 void LogReader::give_back_desk() {
@@ -120,6 +131,7 @@ Result<> LogReader::try_open(Time now, Stamp replaced) {
   if (replaced.known() && std::max(answer->stamp, answer->newer) != replaced)
     return fail(Errc::superseded, "the version to replace is not the worker's newest");
   stamp_ = replaced.known() ? Stamp() : answer->stamp;
+  reached_ = event_behind(stamp_, VersionKind::of(answer->kind).is_event ? 0 : kMostVersionLead);
   head_ = {};
   if (stamp_.known()) {
     if (!VersionKind::of(answer->kind).is_head) {
@@ -145,7 +157,7 @@ void LogReader::read_from(std::size_t run) {
       LogHead{{head_.runs.begin() + static_cast<std::ptrdiff_t>(run), head_.runs.end()}});
 }
 
-void LogReader::post_page_asks() {
+void LogReader::post_page_asks(bool may_pull_ahead) {
   while (asks_.size() < kLogDeskPlaces) {
     const RunId run = asks_.empty() ? records_->wanted().run : asks_.back().run;
     PageNumber first =
@@ -156,7 +168,8 @@ void LogReader::post_page_asks() {
       first = named->first;
     }
     const auto pages = std::min<PageNumber>(named->end - first, access_.room.place_pages());
-    const auto following = std::min<PageNumber>(named->end - first - pages, UINT16_MAX);
+    const auto following =
+        std::min<PageNumber>(named->end - first - pages, may_pull_ahead ? UINT16_MAX : 0);
     post({.pages = static_cast<std::uint16_t>(pages),
           .following = static_cast<std::uint16_t>(following),
           .run = named->run,
@@ -165,13 +178,20 @@ void LogReader::post_page_asks() {
 }
 
 Result<> LogReader::copy_pages(Time now) {
-  if (is_turn_over(now)) ask_again_later(now);
   if (now < ask_at_ || !keep_desk(now)) return fail(Errc::empty);
   if (!asks_.empty() && taken_ == asks_.front().pages) {
     asks_.pop_front();
     taken_ = 0;
   }
-  post_page_asks();
+  // A turn lasts until it has brought pages, so that readers get on however slow their source is.
+  const bool is_wanted = is_desk_wanted(now);
+  if (!is_wanted || !has_had_pages_ || now - seated_at_ < kTurn) {
+    post_page_asks(!is_wanted);
+    awaited_at_ = now;
+  } else if (has_wound_down(now)) {
+    ask_again_later(now);
+    return fail(Errc::empty);
+  }
   const std::optional<LogAnswer> answer = first_answer();
   if (!answer) return fail(Errc::empty);
   if (answer->trouble != LogTrouble::none) return meet_trouble(answer->trouble, now);
@@ -181,6 +201,7 @@ Result<> LogReader::copy_pages(Time now) {
   copied_.resize(count * kPageBytes);
   access_.copy(first_area() + taken_ * kPageBytes, copied_);
   taken_ += count;
+  has_had_pages_ = true;
   unfed_ = copied_;
   return {};
 }

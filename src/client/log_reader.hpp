@@ -16,7 +16,7 @@ class LogReader {
   // A reader that has not polled for this long may lose its desk.
   static constexpr Time kLease = 500 * kMillisecond;
 
-  // One that has had its desk for this long leaves it to another that waits.
+  // One that has had its desk for this long asks for no more while another waits.
   static constexpr Time kTurn = 200 * kMillisecond;
 
   // `incarnation` is as in `FetchOptions`.
@@ -36,6 +36,8 @@ class LogReader {
 
   // Unknown, with an empty head, if the worker has no saved state.
   [[nodiscard]] Stamp stamp() const { return stamp_; }
+  // The newest event that this shows the worker to have reached.
+  [[nodiscard]] Stamp reached() const { return reached_; }
   // Its `saved` is as of now.
   [[nodiscard]] const LogHead& head() const { return head_; }
   [[nodiscard]] bool replaces_damaged() const { return replaces_damaged_; }
@@ -48,9 +50,10 @@ class LogReader {
 
   [[nodiscard]] LogDesk& desk() const { return access_.room.header().desks[*desk_]; }
   bool keep_desk(Time now);
-  [[nodiscard]] bool is_turn_over(Time now) const;
+  [[nodiscard]] bool is_desk_wanted(Time now) const;
+  bool has_wound_down(Time now);
   void post(LogAsk ask);
-  void post_page_asks();
+  void post_page_asks(bool may_pull_ahead);
   [[nodiscard]] std::optional<LogAnswer> first_answer() const;
   [[nodiscard]] const std::byte* first_area() const;
   void forget_asks();
@@ -65,15 +68,18 @@ class LogReader {
   std::size_t usable_desks_ = kLogDesks;
   DeskLease lease_;
   Time seated_at_ = 0;
-  std::uint32_t serials_ = 0;  // An ask's place is its serial modulo the places.
-  std::deque<LogAsk> asks_;    // In the head's order.
-  std::uint32_t taken_ = 0;    // Of the first one's pages.
+  bool has_had_pages_ = false;  // Since then.
+  Time awaited_at_ = 0;         // When it last had an ask with no answer.
+  std::uint32_t serials_ = 0;   // An ask's place is its serial modulo the places.
+  std::deque<LogAsk> asks_;     // In the head's order.
+  std::uint32_t taken_ = 0;     // Of the first one's pages.
   Time ask_at_ = kLongAgo;
   Impasse impasse_;
   LogTrouble trouble_{};
   MachineId source_ = 0;
 
   Stamp stamp_;
+  Stamp reached_;
   LogHead head_;
   bool replaces_damaged_ = false;
   std::optional<PageReader> records_;

@@ -72,7 +72,7 @@ Result<> LogWriter::check_ring() const {
 
 PageWriter::Emit LogWriter::into_ring() const {
   return [this](PageNumber number, Bytes page) {
-    copy_bytes(page, access_.room.ring_page(ring_, number).data());
+    copy_bytes(page, access_.ring_page(ring_, number));
     ring().written.store(number + 1, std::memory_order_release);
   };
 }
@@ -161,12 +161,16 @@ Result<> LogWriter::trim(LogMark mark) {
   first_ = mark.page;
   if (marked_ == mark.page) marked_.reset();
   pages_when_tidy_ = pages();
+  has_trimmed_ = true;
   return {};
 }
 
 bool LogWriter::wants_rewrite() const {
   const std::uint64_t doubled = std::max(2 * pages_when_tidy_, limits_.least_rewritten_pages);
-  const std::uint64_t half_way_to_quota = (pages_when_tidy_ + limits_.quota_pages) / 2;
+  // Nothing says how little of a resumed log is state. Taking it all for that would let restarts
+  // lead up to the quota with no rewrite.
+  const std::uint64_t half_way_to_quota =
+      ((has_trimmed_ ? pages_when_tidy_ : 0) + limits_.quota_pages) / 2;
   return !marked_ && (pages() >= std::min(doubled, half_way_to_quota) ||
                       earlier_.runs.size() >= std::min(kRunsWorthRewriting, limits_.most_runs));
 }

@@ -75,8 +75,9 @@ class LogWriter {
   PageNumber first_ = 0;              // Of its own run.
   std::optional<PageNumber> marked_;  // The last mark, until the log is trimmed to it.
   std::uint64_t pages_when_tidy_;     // At its start or its last trim.
-  bool is_folding_ = false;           // Or it has been.
-  std::optional<Bytes> unfolded_;     // The reader's record, while the ring has no room for it.
+  bool has_trimmed_ = false;
+  bool is_folding_ = false;        // Or it has been.
+  std::optional<Bytes> unfolded_;  // The reader's record, while the ring has no room for it.
   std::uint64_t folded_pages_ = 0;
   PageNumber called_at_ = 0;
   Buffer head_;

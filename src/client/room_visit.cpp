@@ -25,8 +25,9 @@ Result<std::unique_ptr<RoomVisit>> RoomVisit::begin(Queries& handle) {
 
 Result<> RoomVisit::try_map_room() {
   if (room_) return {};
+  // All the areas would take 132 MiB of addresses. A reader copies from the file itself.
   auto room = os::Mapping::open(view_.site().folder.log_room(), os::Mapping::Access::write,
-                                LogRoom::kMostBytes);
+                                LogRoom::kHeaderBytes);
   // It is shared with other users just after it is made.
   if (!room && errno != ENOENT && errno != EACCES) return fail(room.error());
   const std::optional<LogRoom> parts =
@@ -45,6 +46,15 @@ Result<> RoomVisit::try_map_room() {
 LogAccess RoomVisit::access() const {
   return {parts_, [this] { call(); },
           [this](const std::byte* from, std::span<std::byte> into) { room_->read(from, into); }};
+}
+
+Result<LogAccess> RoomVisit::access_to_ring(std::size_t ring) const {
+  const std::span<std::byte> area = parts_.ring_area(ring);
+  return room_->map_part(area.data() - parts_.base, area.size()).map([&](auto mapped) {
+    LogAccess writers = access();
+    writers.ring_area = std::move(mapped);
+    return writers;
+  });
 }
 
 Result<> RoomVisit::check_in() const {

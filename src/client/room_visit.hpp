@@ -21,9 +21,10 @@ class RoomVisit {
   // It does not wait. Fails with `no_room` if the handle has as many as it may.
   static Result<std::unique_ptr<RoomVisit>> begin(Queries& handle);
 
-  // Fails with `empty` until the agent has made the room. The next two are for after it.
+  // Fails with `empty` until the agent has made the room. The next three are for after it.
   Result<> try_map_room();
   [[nodiscard]] LogAccess access() const;
+  [[nodiscard]] Result<LogAccess> access_to_ring(std::size_t ring) const;
   [[nodiscard]] std::shared_ptr<const os::Mapping> room() const { return room_; }
 
   [[nodiscard]] Queries& handle() const { return handle_; }

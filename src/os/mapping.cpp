@@ -22,6 +22,27 @@ struct flock bytes_at(short type, std::uint64_t start, std::uint64_t length) {
           .l_len = static_cast<off_t>(length)};
 }
 
+// On failure `errno` is kept.
+Result<std::byte*> map(const std::filesystem::path& path, const Descriptor& file, bool writable,
+                       std::size_t offset, std::size_t bytes) {
+  // After `mlockall`, a mapping that can be read is filled at once, holes and all.
+  void* data = mmap(nullptr, bytes, PROT_NONE, MAP_SHARED, file.get(), static_cast<off_t>(offset));
+  if (data != MAP_FAILED) {
+    munlock(data, bytes);
+    // The files are sparse, and the bounds count small pages. It fails where there are no others.
+    madvise(data, bytes, MADV_NOHUGEPAGE);
+    if (mprotect(data, bytes, PROT_READ | (writable ? PROT_WRITE : 0)) == 0 &&
+        madvise(data, bytes, MADV_DONTFORK) == 0)
+      return static_cast<std::byte*>(data);
+  }
+  const int cause = errno;
+  auto error = refused("map", path.native());
+  if (cause == ENOMEM) error.value().detail += address_limit_hint(bytes);
+  if (data != MAP_FAILED) munmap(data, bytes);
+  errno = cause;
+  return error;
+}
+
 }  // namespace
 
 Result<Mapping> Mapping::open(const std::filesystem::path& file, Access access,
@@ -32,23 +53,19 @@ Result<Mapping> Mapping::open(const std::filesystem::path& file, Access access,
   if (!opened) return fail(opened.error());
   if (struct stat status{}; reserve == kAsItIs && fstat(opened->get(), &status) == 0)
     reserve = static_cast<std::size_t>(status.st_size);
-  // After `mlockall`, a mapping that can be read is filled at once, holes and all.
-  void* data = mmap(nullptr, reserve, PROT_NONE, MAP_SHARED, opened->get(), 0);
-  if (data == MAP_FAILED) {
-    const int cause = errno;
-    auto error = refused("map", file.native());
-    if (cause == ENOMEM) error.value().detail += address_limit_hint(reserve);
-    errno = cause;
-    return error;
-  }
-  Mapping mapping(file, std::move(*opened), static_cast<std::byte*>(data), reserve);
-  munlock(data, reserve);
-  if (mprotect(data, reserve, PROT_READ | (writable ? PROT_WRITE : 0)) != 0 ||
-      madvise(data, reserve, MADV_DONTFORK) != 0)
-    return refused("map", file.native());
-  // The files are sparse, and the bounds count small pages. It fails where there are no others.
-  madvise(data, reserve, MADV_NOHUGEPAGE);
-  return mapping;
+  return map(file, *opened, writable, 0, reserve).map([&](std::byte* data) {
+    return Mapping(file, std::move(*opened), data, reserve);
+  });
+}
+
+Result<std::shared_ptr<std::byte>> Mapping::map_part(std::size_t offset, std::size_t bytes) const {
+  const std::size_t before = offset % static_cast<std::size_t>(sysconf(_SC_PAGESIZE));
+  return map(path_, file_, true, offset - before, before + bytes).map([&](std::byte* data) {
+    const auto unmap = [data, size = before + bytes, origin = origin_](std::byte*) {
+      if (!origin.forked()) munmap(data, size);
+    };
+    return std::shared_ptr<std::byte>(data + before, unmap);
+  });
 }
 
 Mapping::Mapping(std::filesystem::path path, Descriptor file, std::byte* data, std::size_t reserve)

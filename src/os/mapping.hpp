@@ -1,6 +1,8 @@
 // A file in shared memory.
 #pragma once
 
+#include <memory>
+
 #include "os/descriptor.hpp"
 
 namespace hearsay::os {
@@ -18,6 +20,9 @@ class Mapping {
   // On failure `errno` is kept.
   static Result<Mapping> open(const std::filesystem::path& file, Access access,
                               std::size_t reserve);
+  // Maps another part of the same file, to be written, for as long as the pointer is kept.
+  [[nodiscard]] Result<std::shared_ptr<std::byte>> map_part(std::size_t offset,
+                                                            std::size_t bytes) const;
 
   Mapping(Mapping&& other) noexcept;
   Mapping& operator=(Mapping&&) = delete;

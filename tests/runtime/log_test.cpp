@@ -255,6 +255,40 @@ TEST(LogQuota, RefusesAppendsUntilARewrite) {
   must(worker->wait_for_copies(must(log->commit()), patiently()));
 }
 
+TEST(LogQuota, IsNearAfterARestartToo) {
+  const RunningFleet fleet({.machines = 1, .workers = 1, .settings = {.log_quota = 1 << 20}});
+  for (const bool is_first : {true, false}) {
+    const auto worker = fleet.open(0);
+    const auto log = must(worker->open_log(patiently()));
+    EXPECT_EQ(log->wants_rewrite(), !is_first);
+    for (int count = 0; is_first && count < 9; ++count)
+      must(log->append(std::vector<std::byte>(100'000), patiently()));
+    must(worker->wait_for_copies(must(log->commit()), patiently()));
+  }
+}
+
+TEST_F(Logs, CanBeHeldOnceTheyAreRead) {
+  append(100);
+  const Stamp saved = save();
+  const auto keeper =
+      must(Worker::open({.fleet = fleet.file(), .name = "keeper", .timeout = 30s, .join = true}));
+  all_of(*must(keeper->read_log(0, patiently())));
+  EXPECT_EQ(keeper->knows(0).incarnation, saved.incarnation);
+  EXPECT_TRUE(keeper->hold(0, saved));
+}
+
+TEST_F(Logs, MapOnlyTheirOwnRing) {
+  const auto stream = must(worker->read_log(0, patiently()));
+  const std::string room = fleet.run_folder(0) / "log-room";
+  std::size_t whole_rooms = 0;
+  std::ifstream maps("/proc/self/maps");
+  for (std::string line; std::getline(maps, line);) {
+    const auto address = [&](std::size_t at) { return std::stoull(line.substr(at), nullptr, 16); };
+    if (line.ends_with(room) && address(line.find('-') + 1) - address(0) > 2 << 20) ++whole_rooms;
+  }
+  EXPECT_LE(whole_rooms, 1) << "only the agent's";
+}
+
 // Each incarnation rewrites a row with each commit, and all but the last end before they are done.
 TEST(LogQuota, StopsNoCommitAfterManyUnfinishedRewrites) {
   constexpr std::size_t kRows = 5;

@@ -104,6 +104,21 @@ TEST_F(OpenRing, KeepsTheFilesOfPagesThatAreNotYetCommitted) {
   EXPECT_TRUE(is_copied_within(0, 5 * kSecond)) << "its pages are lost";
 }
 
+TEST_F(OpenRing, IsReadAsFarAsItWasAskedForThoughAnotherReaderWaits) {
+  commit();
+  ASSERT_TRUE(is_copied_within(0, 5 * kSecond));
+  LogReader reader(room(), 0);
+  ASSERT_TRUE(
+      rig.run_until([&] { return reader.try_open(rig.timeline.now()).has_value(); }, kSecond));
+  // The agent stays behind this reader's clock, so its first answer comes after a whole turn.
+  Time now = rig.timeline.now();
+  ASSERT_FALSE(reader.try_next(now));
+  ASSERT_FALSE(reader.try_next(now += 2 * LogReader::kTurn));
+  rig.run_for(100 * kMillisecond);
+  room().room.header().desk_wanted_at.store(now);
+  EXPECT_TRUE(reader.try_next(now));
+}
+
 TEST_F(OpenRing, FailsIfAPageIsScribbledOn) {
   commit();
   room().room.ring_page(ring, 1).back() ^= std::byte{1};

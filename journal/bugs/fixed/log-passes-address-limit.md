@@ -1,12 +1,12 @@
 # Each open log maps 132 MiB more than the manual's address space allows
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model)
-- Test: none yet
+- Test: `Logs.MapOnlyTheirOwnRing`
 - Cost: none
 
-## How it shows
+## How it showed
 
 A worker is given the address space that the manual's Sizing asks for, 128 MiB above its program's own, and opens its log.
 
@@ -16,6 +16,8 @@ Seen: `open_log` fails with `io`, since it maps 132 MiB more. Each further log t
 
 ## Cause
 
-Cause: `RoomVisit::try_map_room` maps the areas of all 128 rings, though a writer uses one, and a reader none.
+Each open log mapped the whole room, with the areas of all 128 rings: 132 MiB of addresses.
 
-CONTROL=1 publishes a value instead.
+## Fix
+
+A log maps the room's header, and a writer its own ring. Readers already copied from the file, and never touched the mapping.
