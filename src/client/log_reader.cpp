@@ -38,9 +38,9 @@ bool LogReader::keep_desk(Time now) {
     return desk().lease.compare_exchange_strong(from, lease_);
   };
   if (desk_ && move_lease(lease_, lease_.number)) return true;
+  has_had_pages_ = false;
   forget_asks();
   seated_at_ = now;
-  has_had_pages_ = false;
   for (desk_ = 0; *desk_ < usable_desks_; ++*desk_) {
     const DeskLease other = desk().lease.load();
     // One that ends too far ahead is from before a step of the clock.
