@@ -23,7 +23,17 @@ The simulator missed those of contacts because none of its seeds had a pool that
 - A reader may confirm only at the end of a batch, and a holder that was stopped halfway would then never drain. So a recall is lifted for the last quarter of each doubling of its age.
 - A channel that only waits holds nothing, so its contact can be folded while it is open.
 
+## The check `passed over`
+
+`PoolsAtRandom` shrinks the pools, and runs users that never stop, one that is stopped, and a modest one of each kind. Each modest one must be served within 30 s. Over 80 seeds the longest wait was 22 s. It goes by time and not by grants, since a user that bypasses `Pool` has no place to count from.
+
+It failed on every seed before these changes, and found one more fault after them. A port has records for only so many open channels, and busy ones never closed. The parked messages are now a line with a recall too.
+
+The whole simulator was run on 100 seeds with pools of 6. No message was lost, repeated or wrongly reported, but 21 seeds missed bounds on time or on reliable answers, which such pools cannot keep. So its own seeds still have no small pools.
+
 ## Wrong guesses
 
 - That folding channels which only wait would free the contacts of dead receivers. Their failures kept coming, and each kept the contact until the worker had read it. Failing now counts as a turn too.
+- That a recall could end once the waiters who were watched had been served. The first of those is often alone, and those behind it had waited as long.
+- That a recall always helps. While a worker makes no calls no contact can be freed, so it only stopped the holders too. It is then lifted.
 - That a floor could be allocated beyond the plan where the last agent had left none. Each such step raised the capacity, and with it the next step.

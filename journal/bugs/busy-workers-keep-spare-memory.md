@@ -20,3 +20,7 @@ Cause (read): only a worker lowers its own `send_extent`, in SendBuffer::tend. U
 though every block is free, and Residents::share_memory admits nobody. The agent cannot take back what it lent.
 
 CONTROL=1 has them call the library ten times a second.
+
+## What a fix needs
+
+The agent cannot tell a worker that is between calls from one that is paused while it fills a block, and releasing that block would zero a payload. A worker with a deep buffer would have to raise a word around each send, and look at its limit after that. The agent could then release the payloads past the limit once the word is clear and its outbox empty. The chain and tickets must stay until the worker has followed them. That costs a fenced store a send, which has not been timed.

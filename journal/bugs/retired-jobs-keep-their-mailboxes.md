@@ -22,3 +22,7 @@ Cause (read): Residents::sweep keeps the whole mailbox of a retired worker, 7 Mi
 and there is no limit to that. Those count as `Commitments::departed`, so `has_room` is false, and Residents::admit_waiting admits none.
 
 CONTROL=1 leaves the collector running.
+
+## What a fix needs
+
+A paused receiver fails no message, so these must be kept somewhere. Giving back the unused parts of such a mailbox would, by the plan's figures, only move the limit from 29 jobs to about 100. Its ring must also stay while a closed handle may hold a payload. So the messages have to move to the disk, or to one outbox that all departed workers share.

@@ -98,7 +98,7 @@ class Pool {
     Kind& own = kinds_[kind];
     own.line.push_back(waiter);
     own.wanted += waiter.units;
-    if (own.watched == 0) own.watch(now);
+    if (own.watched == 0) own.watch(now, false);
   }
   template <class Picks>
   void withdraw(std::size_t kind, Picks picks) {
@@ -144,7 +144,7 @@ class Pool {
       if (!floored) turns_.charge(*kind, waiter.units);
     }
     for (Kind& each : kinds_) {
-      if (each.watched == 0) each.watch(now);
+      if (each.watched == 0) each.watch(now, now - each.watched_since >= lease_);
     }
   }
 
@@ -153,7 +153,7 @@ class Pool {
   [[nodiscard]] bool recalls(std::size_t kind, Time now) const {
     const Kind& own = kinds_[kind];
     return std::ranges::any_of(kinds_, [&](const Kind& other) {
-      return other.watched != 0 && now - other.watched_since >= lease_ &&
+      return other.watched != 0 && (other.follows_late || now - other.watched_since >= lease_) &&
              (&other == &own || (own.held > own.share.floor &&
                                  own.held * other.share.weight > other.held * own.share.weight));
     });
@@ -184,9 +184,11 @@ class Pool {
     // So many at the front have waited since then at least. That spares each place a time.
     std::size_t watched = 0;
     Time watched_since = 0;
+    bool follows_late = false;  // Those before them waited for a lease, so these may have too.
 
     [[nodiscard]] std::span<const Waiter> waiters() const { return std::span(line).subspan(first); }
-    void watch(Time now) {
+    void watch(Time now, bool were_late) {
+      follows_late = were_late;
       watched = waiters().size();
       watched_since = now;
       if (watched == 0) line.shrink_to_fit();

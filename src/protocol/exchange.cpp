@@ -281,12 +281,15 @@ bool Exchange::fill(Session& session, bool only_channels) {
   // Ahead of messages, which would take all the room of a session that is overloaded.
   const bool requests_left = requests.fill(session);
   const bool holders_left = holders.fill(session);
-  // Whichever is first can take all the room, so each is first half of the time.
-  const bool versions_first = context_.random() % 2 == 0;
+  // Whichever is first can take all the room, so each of the three is first a third of the time.
+  const std::uint64_t draw = context_.random();
+  const bool pages_first = draw / 2 % 3 == 0;
+  const bool versions_first = draw % 2 == 0;
+  bool pages_left = pages_first && state.fill_pages(session);
   bool versions_left = versions_first && state.fill_versions(session);
   const bool messages_left = fill_messages(session);
   if (!versions_first) versions_left = state.fill_versions(session);
-  const bool pages_left = state.fill_pages(session);
+  if (!pages_first) pages_left = state.fill_pages(session);
   return pages_left || record_left || requests_left || holders_left || statuses_left ||
          state_left || messages_left || versions_left;
 }

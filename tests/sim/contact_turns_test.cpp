@@ -122,6 +122,21 @@ TEST_P(ContactTurns, AReaderThatConfirmsInBatchesIsNotStoppedByARecall) {
   EXPECT_TRUE(rig->run_until(step, 20 * kSecond)) << batches;
 }
 
+TEST_P(ContactTurns, HoldersGoOnWhileTheirWorkerMakesNoCalls) {
+  boot(1);
+  ASSERT_TRUE(post(0, 1) && post(0, 2));
+  rig->run_for(50 * kMillisecond);
+  for (WorkerId to = 3; to < 16; ++to) ASSERT_TRUE(post(0, to));
+  rig->run_for(kSecond);
+  ASSERT_TRUE(post(0, 1));
+  rig->run_for(50 * kMillisecond);
+  rig->idle_worker = 0;
+  // This one's contact is folded, and cannot be used again until worker 0 has heard of that.
+  EXPECT_EQ(read(2, 1, kSecond), 1U);
+  rig->run_for(300 * kMillisecond);
+  EXPECT_EQ(read(1, 2, 3 * kSecond), 2U);
+}
+
 TEST_P(ContactTurns, ChannelsThatOnlyWaitForDeadReceiversHoldNone) {
   constexpr WorkerId kDead = 14;
   boot(1);

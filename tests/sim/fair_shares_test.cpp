@@ -1,4 +1,6 @@
 // Priority is a weight, never an order, and an answer that is late still counts.
+#include <list>
+
 #include "protocol/sessions/stream_memory.hpp"
 #include "sim/log_fixture.hpp"
 
@@ -49,6 +51,19 @@ TEST_F(BesideStreams, OfUrgentMessagesOnANarrowLinkAnOrdinaryOnePasses) {
     ASSERT_TRUE(rig.send(0, 1, {}));
     ASSERT_TRUE(stream_until([&] { return rig.receive(1).has_value(); }, kSecond)) << count;
   }
+}
+
+TEST_F(BesideStreams, OfLargeMessagesALogIsSaved) {
+  narrow_to(25'000'000);
+  payload.resize(32'000);
+  LogAuthor log(*rig.workers[0], owner_of(rig.computers[0].fleet.workers[0]), 1);
+  log.commit();
+  ASSERT_TRUE(is_copied_within(0, 5 * kSecond));
+  stream_until([] { return false; }, kSecond);
+  log.append(text_of(1, 400'000));
+  log.commit();
+  const StateWriter& state = rig.endpoint(0).state();
+  EXPECT_TRUE(stream_until([&] { return state.is_copied(state.published()); }, 2 * kSecond));
 }
 
 TEST_F(BesideStreams, OfItsOwnSenderALargeMessageFindsRoom) {
@@ -136,6 +151,26 @@ TEST(ALargeRecord, KeepsItsPlaceInLineThroughAFillThatDoesNotComeToIt) {
   memory.release(holder);
   EXPECT_FALSE(fill(second, true));
   EXPECT_TRUE(fill(first, true));
+}
+
+TEST(AnExpressLane, HasMemoryHoweverMuchSlowMachinesHold) {
+  const MemoryPlan plan{.geometry = {.max_message_bytes = 1 << 20}, .stream_bytes = 2 << 20};
+  const TransportTuning tuning;
+  HighsPool highs;
+  Bases bases(highs, 1);
+  StreamMemory memory(plan);
+  std::list<Session> sessions;
+  for (MachineId machine = 1; machine <= 50; ++machine) {
+    Session& session = sessions.emplace_back(machine, tuning, bases);
+    session.hops = 1;
+    memory.offer(session, tuning.lane_bytes);
+    while (session.takes(session.bulk(), 65'000))
+      session.bulk().out.append(std::vector<std::byte>(65'000));
+    memory.note_filled(session, 0);
+  }
+  Session& last = sessions.back();
+  ASSERT_EQ(last.memory_for(last.bulk()), 0U);
+  EXPECT_GT(last.memory_for(last.lane(kExpressLane)), max_urgent_bytes(1 << 20));
 }
 
 TEST(WithinAMachine, UrgentLoadLetsAnOrdinaryMessagePass) {

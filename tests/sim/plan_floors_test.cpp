@@ -115,5 +115,32 @@ TEST(LeastBounds, AreEnoughBesideTheFilesOtherBound) {
   }
 }
 
+class FullOfLogs : public AskingAboutJoiners {
+ protected:
+  static constexpr WorkerId kEach = 29;
+
+  FullOfLogs() : AskingAboutJoiners(true, fleet_of(3, kEach)) {}
+
+  bool gets_ring(WorkerId worker) {
+    std::optional<LogAccess> room;
+    rig.run_until([&] { return (room = visit_log_room(rig.computers[0])).has_value(); }, kSecond);
+    const Incarnation own = rig.endpoint(worker).incarnation();
+    return rig.run_until([&] { return claim_ring(room.value(), worker, own).has_value(); },
+                         kSecond / 2);
+  }
+};
+
+TEST_F(FullOfLogs, RefusesAJoinerTheRoomOfAWriterThatRestarts) {
+  WorkerId writers = 0;
+  while (writers < kEach && gets_ring(3 * writers)) ++writers;
+  ASSERT_TRUE(writers > 1 && writers < kEach) << writers;
+  crash(3 * writers);
+  close(0);
+  rig.run_for(kSecond);
+  EXPECT_THROW(enrol("joiner", 0), std::runtime_error);
+  open(0, 0);
+  EXPECT_TRUE(gets_ring(0));
+}
+
 }  // namespace
 }  // namespace hearsay::sim::plan_floors_test

@@ -90,6 +90,18 @@ TEST(Pool, RecallsOnlyAfterALeaseAndFromWhoeverHasMore) {
   EXPECT_TRUE(pool.recalls(1, 2 * kSecond));
 }
 
+TEST(Pool, GoesOnRecallingForThoseBehindALateWaiter) {
+  Two pool = make_pool(2);
+  ASSERT_TRUE(pool.take(0, 2));
+  for (int user = 1; user <= 2; ++user) pool.wait(0, {user}, 0);
+  pool.give_back(0, 1);
+  ASSERT_EQ(serve(pool, kSecond), Users{1});
+  EXPECT_TRUE(pool.recalls(0, kSecond));
+  pool.give_back(0, 1);
+  ASSERT_EQ(serve(pool, kSecond), Users{2});
+  EXPECT_FALSE(pool.recalls(0, kSecond));
+}
+
 // Every user asks again as soon as it has given back.
 TEST(Pool, PassesNobodyOver) {
   constexpr std::size_t kCapacity = 16;

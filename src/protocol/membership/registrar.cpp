@@ -44,7 +44,8 @@ Result<> Registrar::open() {
 Result<> Registrar::check_room() const {
   const std::size_t workers =
       record_.current().machines.find(context_.self)->workers + arrivals_ + 1;
-  return check_running(context_.census, workers, context_.plan.geometry).and_then([&] {
+  const std::size_t for_logs = context_.logs_in_use.bytes_at(context_.now);
+  return check_running(context_.census, workers, context_.plan.geometry, for_logs).and_then([&] {
     return check_boot_room(context_.fleet, context_.self, workers);
   });
 }

@@ -3,8 +3,6 @@
 namespace hearsay {
 namespace {
 
-// A recall turns runs away that would have been queued, so a line that moves needs none.
-constexpr Time kLease = 500 * kMillisecond;
 // A review finds an outgoing channel that was served, and it then waits for its session.
 constexpr Time kOfferLasts = kSecond;
 

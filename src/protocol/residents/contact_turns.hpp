@@ -15,6 +15,9 @@ enum Way : std::uint8_t { kIncoming, kOutgoing };
 
 class ContactTurns {
  public:
+  // A recall turns runs away that would have been queued, so a line that moves needs none.
+  static constexpr Time kLease = 500 * kMillisecond;
+
   struct Waiter {
     static constexpr std::size_t units = 1;
     StoredWorker peer = 0;
@@ -28,7 +31,7 @@ class ContactTurns {
   bool take(Way way, WorkerId peer, MachineId machine = 0) {
     if (!contacts_.folds()) return contacts_.slot(peer) != 0 || contacts_.add(peer);
     const Holding& own = holding(way, peer);
-    return (own.is_held && !own.recall.is_due()) || take_or_wait(way, peer, machine);
+    return (own.is_held && !is_recalled(own)) || take_or_wait(way, peer, machine);
   }
   // It has moved a message, so its turn may end.
   void note_used(Way way, WorkerId peer) {
@@ -46,9 +49,7 @@ class ContactTurns {
   // Call in each look at a contact. `is_needed`: the channel could not do without it now. Returns
   // whether the channel still holds it.
   bool review(Way way, WorkerId peer, bool is_needed);
-  [[nodiscard]] bool is_recalled(Way way, WorkerId peer) {
-    return holding(way, peer).recall.is_due();
-  }
+  [[nodiscard]] bool is_recalled(Way way, WorkerId peer) { return is_recalled(holding(way, peer)); }
   // Call after those looks, before any other can take what they have freed. Each waiter for which
   // `wants(way, peer)` is offered a contact.
   void serve(const std::function<bool(Way, WorkerId)>& wants);
@@ -77,6 +78,10 @@ class ContactTurns {
   Holding& holding(Way way, WorkerId peer) {
     const ContactSlot slot = contacts_.slot(peer);
     return holdings_[slot < holdings_.size() ? slot : 0][way];
+  }
+  // While the worker makes no calls no contact can be freed, so giving way would help nobody.
+  [[nodiscard]] bool is_recalled(const Holding& own) const {
+    return own.recall.is_due() && !contacts_.is_look_overdue();
   }
   bool take_or_wait(Way way, WorkerId peer, MachineId machine);
   bool hold(Way way, WorkerId peer);

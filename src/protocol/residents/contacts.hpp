@@ -87,6 +87,7 @@ class Contacts {
   }
   // During such a look.
   [[nodiscard]] bool is_look_early() const { return context_.now < look_at_; }
+  [[nodiscard]] bool is_look_overdue() const { return context_.now > look_at_ + kSecond; }
   // Whether a channel has lately found no place.
   [[nodiscard]] bool is_awaited() const { return context_.now < awaited_until_; }
   void note_awaited();

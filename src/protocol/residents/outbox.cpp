@@ -183,6 +183,8 @@ bool Outbox::retry_parked() {
     const WorkerId receiver = usable_.has(block) ? enqueue(block) : kNoReceiver;
     if (receiver != kNoReceiver) is_held_[receiver] = true;
   }
+  parked_since_ = parked_.empty() ? kEndOfTime : std::min(parked_since_, context_.now);
+  recall_.note(parked_since_ < context_.now - ContactTurns::kLease);
   return true;
 }
 
@@ -203,6 +205,14 @@ void Outbox::trim() {
   if (messages_.size() <= limit) messages_.shrink_to_fit();
 }
 
+// Whether the channel is open for a further message. The parked ones are a line: no later channel
+// opens before theirs, and while they are recalled the open ones take nothing new, and so come to
+// rest.
+bool Outbox::admits(WorkerId receiver) {
+  if (parked_.empty()) return places_[receiver] != 0 || open_channel(receiver);
+  return places_[receiver] != 0 && !is_parked_[receiver] && !recall_.is_due();
+}
+
 WorkerId Outbox::enqueue(std::uint32_t block) {
   if (block >= messages_.size()) cover_block(block);
   prefetch(messages_.data() + block + kMostExpected);
@@ -221,8 +231,7 @@ WorkerId Outbox::enqueue(std::uint32_t block) {
   bool sane = envelope.receiver < context_.columns && envelope.mark.incarnation != 0 &&
               envelope.mark.number >> 62 == 0 &&
               envelope.length <= mailbox_.geometry.longest_content();
-  if (sane && places_[envelope.receiver] == 0 &&
-      (is_parked_[envelope.receiver] || !open_channel(envelope.receiver))) {
+  if (sane && !admits(envelope.receiver)) {
     message.queued = is_parked_[envelope.receiver] = true;
     parked_.push_back(block);
     return kNoReceiver;

@@ -348,6 +348,7 @@ class Outbox {
   bool take_contact(WorkerId receiver) {
     return contacts_.slot(receiver) != 0 || contacts_.add(receiver);
   }
+  bool admits(WorkerId receiver);
   WorkerId enqueue(std::uint32_t block);
   [[nodiscard]] SendState stored_state(WorkerId receiver) const;
   void list(WorkerId receiver);
@@ -403,6 +404,8 @@ class Outbox {
   std::vector<std::uint32_t> parked_;
   std::vector<bool> is_parked_;  // By receiver.
   Time retry_at_ = 0;
+  Time parked_since_ = kEndOfTime;
+  Recall recall_;
   std::uint32_t wake_reasons_ = 0;
   bool any_expire_ = false;    // Some message may have had a time of expiry.
   bool settled_some_ = false;  // Since the last commit.

@@ -55,7 +55,12 @@ class alignas(kCacheLine) Session {
   }
   // However much is held for dead machines, small messages and statuses still move.
   [[nodiscard]] std::size_t memory_for(const Lane& lane) const {
-    return lane.number != kBulkLane ? std::max<std::size_t>(room, 4096) : room;
+    if (lane.number == kBulkLane) return room;
+    return std::max<std::size_t>(lane.number == kExpressLane ? express_room() : room, 4096);
+  }
+
+  [[nodiscard]] std::size_t express_room() const {
+    return std::max<std::size_t>(room, express_floor);
   }
 
   [[nodiscard]] Time round_trip() const {
@@ -93,10 +98,11 @@ class alignas(kCacheLine) Session {
 
   Large large;
   std::size_t room = 0;
-  std::uint32_t received = 0;     // Bytes,
-  std::uint32_t received_in = 0;  // in this turn.
-  Time retry_gap = 0;             // While its link is full.
-  unsigned hops = 0;              // Of the route there; 0 for this machine itself.
+  std::uint32_t received = 0;       // Bytes,
+  std::uint32_t received_in = 0;    // in this turn.
+  Time retry_gap = 0;               // While its link is full.
+  std::uint32_t express_floor = 0;  // Its part of what no other lane can take.
+  unsigned hops = 0;                // Of the route there; 0 for this machine itself.
   MachineId peer;
   bool user_waits_for_room = false;
   bool has_express = false;

@@ -49,6 +49,7 @@ void StreamMemory::offer(Session& session, std::size_t lane_bytes) const {
   std::size_t own = 0;
   for (const Lane& lane : session.active_lanes()) own += lane.counted;
   session.room = left() == 0 ? 0 : std::min(lane_bytes, left() / 4 + own / 4);
+  session.express_floor = static_cast<std::uint32_t>(left_for_express() / 2);
   const Waiter* first = first_waiter(large_.is_slow(session.peer));
   const bool has_turn = first != nullptr && first->machine == session.peer;
   session.large = {.room = first == nullptr || has_turn ? room_for(session.peer) : 0,
@@ -79,6 +80,7 @@ void StreamMemory::count(Session& session, Lane& lane, Time now) {
   // The plan has half as much again, and the lists of tallies take a quarter of that.
   if (spare_ + lane.spare_bytes() > plan_.stream_bytes / 8 * 3) lane.shed_spare();
   spare_ += lane.counted_spare = lane.spare_bytes();
+  if (lane.number == kExpressLane) express_ += lane.held_bytes() - lane.counted;
   held_ -= lane.counted;
   held_ += lane.counted = lane.held_bytes();
   if (lane.large_end == 0) return;
@@ -92,6 +94,7 @@ void StreamMemory::count(Session& session, Lane& lane, Time now) {
 void StreamMemory::release(Session& session) {
   for (const Lane& lane : session.all_lanes()) {
     held_ -= lane.counted;
+    if (lane.number == kExpressLane) express_ -= lane.counted;
     spare_ -= lane.counted_spare;
   }
   large_.forget(session.peer);

@@ -2,7 +2,7 @@
 //
 // It is counted as it is allocated. A lane takes small records while it holds under a quarter of
 // what is left. A large record would pass any such share, so sessions take turns at those, and
-// leave a part of the pool to the small ones.
+// leave a part of the pool to the small ones. Express lanes have a floor, which no other can take.
 #pragma once
 
 #include <deque>
@@ -36,6 +36,9 @@ class StreamMemory {
   std::optional<MachineId> review(Time now);
 
  private:
+  // Half of it is more than the largest urgent message, by default.
+  static constexpr std::size_t kExpressFloor = 144 << 10;
+
   struct Waiter {
     MachineId machine = 0;
     std::size_t bytes = 0;
@@ -43,7 +46,10 @@ class StreamMemory {
   };
 
   [[nodiscard]] std::size_t left() const {
-    return plan_.stream_bytes - std::min(plan_.stream_bytes, held_);
+    return plan_.stream_bytes - std::min(plan_.stream_bytes, held_ + left_for_express());
+  }
+  [[nodiscard]] std::size_t left_for_express() const {
+    return kExpressFloor - std::min(kExpressFloor, express_);
   }
   [[nodiscard]] std::size_t largest() const;
   [[nodiscard]] std::size_t for_large() const;
@@ -54,7 +60,8 @@ class StreamMemory {
 
   const MemoryPlan& plan_;
   std::size_t held_ = 0;
-  std::size_t spare_ = 0;  // Allocated beyond that, so that busy lanes need not allocate again.
+  std::size_t express_ = 0;  // Of that.
+  std::size_t spare_ = 0;    // Allocated beyond that, so that busy lanes need not allocate again.
   SlowShare large_;
   std::deque<Waiter> waiting_;
 };

@@ -46,7 +46,7 @@ class StateService {
     return logs_.pulls.fill(session) || receipts_left || progress_left;
   }
   bool fill_versions(Session& session);
-  // The pages of logs, which take only the room that all else has left.
+  // The pages of logs, which share the bulk lane with versions and large messages.
   bool fill_pages(Session& session) { return logs_.answers.fill(session); }
   void on_record(Session& session, Record type, Reader& in);
   void on_reset(MachineId machine);

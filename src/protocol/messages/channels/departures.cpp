@@ -19,7 +19,7 @@ bool is_large(const Waiting& message) { return message.envelope.length > kLarges
 // turn. The pool keeps enough from bulk for that.
 bool fits(const Session& session, const Lane& lane, const Waiting& message) {
   return !is_large(message) || lane.number == kBulkLane ||
-         (lane.number == kExpressLane && message.envelope.length <= session.room);
+         (lane.number == kExpressLane && message.envelope.length <= session.express_room());
 }
 
 // Whether so many bytes are over the limit, not counting the channel's first message. That is

@@ -1,10 +1,10 @@
 # Streams of messages to a keeper stop the saves of logs
 
 - Rank: 2
-- State: open
+- State: fixed
 - Found by: an independent tester (a model)
-- Test: none yet
-- Cost: none
+- Test: `BesideStreams.OfLargeMessagesALogIsSaved` in tests/sim/fair_shares_test.cpp
+- Cost: a log's pages can take a third of a lane that large messages fill
 
 ## How it shows
 
@@ -21,3 +21,7 @@ Cause (read): Exchange::fill lets versions and messages go first by turns, but a
 share the bulk lane with pages and fill it each time, so PageAnswers::give never finds `has_room`.
 
 CONTROL=1 runs the same streams the other way, from m1 to m0.
+
+## Fix
+
+Pages now go first in a third of the fills, as versions and messages each do.

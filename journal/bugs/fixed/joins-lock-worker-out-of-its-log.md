@@ -1,10 +1,10 @@
 # Joins take the memory that a restarted worker needs to open its log
 
 - Rank: 2
-- State: open
+- State: fixed
 - Found by: an independent tester (a model)
-- Test: none yet
-- Cost: none
+- Test: `FullOfLogs.RefusesAJoinerTheRoomOfAWriterThatRestarts` in tests/sim/plan_floors_test.cpp
+- Cost: a machine with many logs refuses joins sooner
 
 ## How it shows
 
@@ -22,3 +22,9 @@ CONTROL=1 stops the joins at 24 workers. On a machine that is full of logs, join
 Cause (read): a join is checked against the least plan, which ignores open logs, and so 33 workers are accepted. A ring needs `has_room_for_logs`, which
 is false from 29 on. While the ring is open the newcomer waits (Residents::share_memory). When the worker closes, LogRings::end_claim gives the room to
 the newcomer, and nothing keeps it for the successor.
+
+## Fix
+
+The first log has [a floor](../../floors-in-the-plan.md). A join is also checked against all logs that are open, or were within a minute, and is refused with `bad_config` if it would take their room.
+
+Workers that join other machines still enlarge this one's tables, and can so take the room of any log but the first.
