@@ -38,6 +38,8 @@ Where a later page has superseded all or part of one, the second column names it
 | Page | Superseded by |
 |---|---|
 | [Sessions that cannot collapse](sessions.md) | |
+| [A floor, a line and a recall](floor-line-recall.md) | |
+| [The memory plan pays for floors first](floors-in-the-plan.md) | |
 | [Granted room](granted-room.md) | |
 | [Gathering for a reader that is short of CPU](gathering.md) | |
 | [Backlogs beside other traffic](backlogs.md) | [granted-room](granted-room.md) |

@@ -24,3 +24,10 @@ queued in its small lane take to leave. Once that is over `answer_timeout` (4 s)
 begins another, and the answers to the last are thrown away. (That last step was read, not traced.)
 With trace-and-cures.patch, CURE_A and CURE_B bring `resume` to 3 s and saves to 8. With 12 MB more for reassembly alone they take 2 and 6 s,
 and the machine takes in 38,000 a second, not 13,000, so that no backlog is left. 3 MB more is not enough here.
+
+## What has been done
+
+All three causes have been worked on. Reassembly has [a floor](../floors-in-the-plan.md), a lane holds runs for no more than twice the room that its receiver has, and [a late receipt counts](fixed/late-receipts-stop-all-saving.md).
+A lookup still gives up after 4 s, throws its late answers away, and blames the witnesses.
+
+It has not been run since, for want of an idle host.

@@ -24,3 +24,10 @@ This receiver's backlog of arrivals is mostly empty, so it gives no credit; its 
 little as 4 KiB. Each keeper's lane to it then holds 0.5 to 0.9 MB of runs that cannot leave, and receipts queue behind them for 2 to 7 s.
 Past 2 s, late-receipts-stop-all-saving.sh sets in, and no further copy is sent. Past 4 s (`answer_timeout`), no fetch can be sure.
 Longest save with trace-and-cures.patch: CURE_A 3.9 s, CURE_B 7.4, both 2.5, and 1.5 with 12 MB more for reassembly alone.
+
+## What has been done
+
+All three causes have been worked on. Reassembly has [a floor](../floors-in-the-plan.md), a lane holds runs for no more than twice the room that its receiver has, and [a late receipt counts](fixed/late-receipts-stop-all-saving.md).
+A lookup still gives up after 4 s, throws its late answers away, and blames the witnesses.
+
+In one run on a busy host the longest save then took 4.5 s, where 5 are allowed. That is too close to call it fixed.

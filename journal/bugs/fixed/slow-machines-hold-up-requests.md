@@ -1,10 +1,10 @@
 # Backlogs to slow machines hold up large requests to a fast one
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model)
-- Test: none yet
-- Cost: none
+- Test: `AnExpressLane.HasMemoryHoweverMuchSlowMachinesHold` in tests/sim/fair_shares_test.cpp
+- Cost: 144 KiB of the stream memory
 
 ## How it shows
 
@@ -22,3 +22,9 @@ the lane keeps less than `room`, so each slow session overshoots by a whole reco
 that `for_large` keeps back. StreamMemory::offer then gives `room = 0`. `fits` sends the request to the bulk lane, which has no room.
 
 CONTROL=1 leaves the backlog out.
+
+## Fix
+
+Express lanes have a floor in the stream memory, which no other lane can take.
+
+Ordinary messages of 8 to 64 KB to a fast machine can still wait for the memory that slow machines hold, since such records take no turns.
