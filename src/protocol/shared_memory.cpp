@@ -54,8 +54,11 @@ Result<SharedMemory> take_over(ViewHeader& header, const NodeOptions& options, F
       });
 }
 
-Result<SharedMemory> make(Host& host, const NodeOptions& options, Fleet fleet) {
-  const Result<MemoryPlan> plan = plan_memory(fleet, options.machine, nullptr);
+Result<SharedMemory> make(Host& host, const NodeOptions& options, Fleet fleet,
+                          const FleetRecord& record) {
+  const Result<MemoryPlan> plan =
+      plan_memory(fleet, options.machine, nullptr,
+                  {.may_go_back = record.entry == 0 || record.level < kLevel9});
   if (!plan) return fail(plan.error());
   host.remove_all();
   const Result<std::byte*> memory = host.map_view(View::memory(plan->geometry, 0));
@@ -115,7 +118,7 @@ Result<SharedMemory> open_shared_memory(Host& host, const NodeOptions& options,
   if (!memory) return fail(memory.error());
   auto& header = *reinterpret_cast<ViewHeader*>(*memory);
   return can_take_over(header, options, floors).and_then([&](bool can) {
-    if (!can) return make(host, options, std::move(*fleet));
+    if (!can) return make(host, options, std::move(*fleet), record);
     return take_over(header, options, std::move(*fleet), [&] { return host.published_names(); });
   });
 }

@@ -103,6 +103,21 @@ TEST(PlanFloors, ArePaidInSharedMemoryThatHadNone) {
   }
 }
 
+// Only then does the last release allow them its slack, and one window for all spills.
+TEST(LeanMailboxes, HaveOneDeskUntilTheFleetCannotGoBack) {
+  Rig rig(fleet_of(1, 40));
+  Computer& computer = rig.computers[0];
+  ASSERT_TRUE(rig.boot());
+  rig.run_for(kSecond);
+  // With no record yet, it could not know the fleet's level.
+  EXPECT_EQ(computer.view()->header->geometry.state.desks, 1);
+  for (auto& worker : rig.workers) worker.reset();
+  computer.power_off();
+  computer.power_on();
+  ASSERT_TRUE(computer.start_agent());
+  EXPECT_EQ(computer.view()->header->geometry.state.desks, kLeastDesks);
+}
+
 TEST(LeastBounds, AreEnoughBesideTheFilesOtherBound) {
   for (const auto& [machines, each] : {std::pair(24, 27), {3, 8}, {500, 16}, {65, 128}}) {
     const Fleet fleet = fleet_of(machines, each, {.agent_memory = 4096 * kMiB});

@@ -511,6 +511,10 @@ Result<MemoryPlan> plan_memory(const Census& census, const Geometry* fixed,
     costs.allow_rows_of(plan.max_columns);
   } while (!costs.fits(modest_geometry(costs.sizing(), columns), columns) && costs.drop_desk());
   choose_contacts(costs, columns);
+  // That agent knows the least mailboxes by their single desk, and would find no room for others.
+  if (commitments.may_go_back && kind != Mailboxes::full &&
+      costs.state().geometry().desks <= kLeastDesks)
+    costs.keep_desks(1);
   plan.open_desks = costs.state().geometry().desks;
   choose_groups_limit(settings, costs, columns);
   costs.lend_contacts(plan.contacts_to_lend = choose_contacts_to_lend(settings, costs, columns));

@@ -34,6 +34,7 @@ struct Commitments {
   std::size_t side_growth = 0;
   std::size_t most_side_growth = 0;
   std::size_t log_bytes = 0;  // The areas of the log room that are in use.
+  bool may_go_back = false;   // An agent of level 8 may yet take over the memory that is made.
 
   friend bool operator==(const Commitments&, const Commitments&) = default;
 };
