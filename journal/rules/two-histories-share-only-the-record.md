@@ -25,7 +25,7 @@ Named lives forget nothing, so a majority of them meets any earlier quorum in on
 
 A leader that finds an accepted value must propose it unchanged. That entry may differ with no seam, and the next one has it. So rule 3 counts every change since the last common seam, unless both records have the same stay.
 
-**A wrong guess.** The greeting first had the branch at level 9 even with no seam, so that each end could judge. One end is enough, and a fleet that has had no blackout now greets as before.
+**A wrong guess.** We took it that one end's judgement is enough, and left the branch out of a greeting with no seam. The other end then opened the link, closed it on being estranged, and never learnt of its rival: a lone founder on a backup stayed sure. `test_a_lone_founder_that_meets_another_history_is_no_longer_sure` failed 6 of 6. Now the greeting's entry stands for a branch with no seam, unless the record has regressed.
 
 ## What it costs
 

@@ -32,6 +32,9 @@ def keep_open(shell, machine, names, steps=""):
 def signal_all(shell, number, *machines):
     for machine in machines:
         shell.agents[machine].send_signal(number)
+    # Its other threads run on until the one that takes the signal has had a core.
+    for machine in machines if number == signal.SIGSTOP else ():
+        os.waitpid(shell.agents[machine].pid, os.WUNTRACED)
 
 
 def shown(shell, machine="m0"):

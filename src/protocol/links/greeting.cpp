@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include "base/error.hpp"
+#include "protocol/record/fleet_record.hpp"
 
 namespace hearsay {
 namespace {
@@ -95,11 +96,13 @@ void put_hello(Buffer& out, const Context& context, const Link& link, std::uint6
     out.varint(context.furthest_entry);
     out.varint(link.told_rested);
     out.varint(acquaintance);
-    // One with no seam can still tell that it has passed another's, and then estranges the link.
-    const bool has_seams = !context.branch.seams.empty();
-    out.byte((context.founding ? 1 : 0) | (has_seams ? 2 : 0));
+    // Otherwise the entry above says it all.
+    const bool has_branch =
+        context.level >= kLevel9 &&
+        (!context.branch.seams.empty() || context.branch.entry != context.furthest_entry);
+    out.byte((context.founding ? 1 : 0) | (has_branch ? 2 : 0));
     if (context.founding) out.fixed(*context.founding);
-    if (has_seams) put_branch(out, context.branch);
+    if (has_branch) put_branch(out, context.branch);
   });
 }
 
@@ -127,6 +130,8 @@ Result<Hello> take_hello(Reader& in, const Context& context, Link& link) {
   const MachineId acquaintance = take_machine(in);
   const std::uint64_t history = in.below(4);
   if ((history & 1) != 0) link.founding = in.fixed<std::uint64_t>();
+  // Both ends must judge alike: one that has opened the link closes it, and learns of no rival.
+  if (level >= kLevel9) link.branch = {entry / kLineageSpan, entry};
   if ((history & 2) != 0) link.branch = take_branch(in);
   if (!in.ok()) return refuse("its greeting is malformed");
   if (fleet_id != context.fleet.id) return refuse("it belongs to another fleet");

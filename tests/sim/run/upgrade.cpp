@@ -29,12 +29,13 @@ void keep_finalizing(Site& site) {
 
 Levels levels_for(std::uint64_t seed) {
   Levels levels;
-  if (seed % 4 == 0) levels.founding = seed % 32 < 8 ? levels.oldest : levels.newest - 1;
+  if (seed % 4 == 0) levels.founding = levels.oldest;
+  if (seed % 8 == 2) levels.founding = levels.newest - 1;
   return levels;
 }
 
 void plan_upgrade(Site& site, std::uint64_t seed, Time span) {
-  if (seed % 8 != 0) return;
+  if (seed % 8 != 0 && seed % 16 != 2) return;
   site.timeline.after(Random(seed).between(0, span), [&site] { keep_finalizing(site); });
 }
 

@@ -5,7 +5,7 @@
 
 namespace hearsay::sim {
 
-// One seed in four founds its fleet at an earlier level, mostly the one before the newest.
+// One seed in four founds its fleet at the oldest level, and one in eight at the last release's.
 Levels levels_for(std::uint64_t seed);
 
 // Half of those seeds run `hearsay fleet finalize` each second, from some time within `span` on.
