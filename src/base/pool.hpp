@@ -137,7 +137,8 @@ class Pool {
       const Waiter waiter = own.waiters().front();
       if (!floored && !fits(*kind, waiter.units, false)) break;
       const Grant answer = grant(*kind, waiter);
-      if ((is_held_up[*kind] = answer == Grant::not_yet)) continue;
+      is_held_up[*kind] = answer == Grant::not_yet;
+      if (is_held_up[*kind]) continue;
       own.drop_first();
       if (answer != Grant::taken) continue;
       own.held += waiter.units;
