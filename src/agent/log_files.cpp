@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/stat.h>
-#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <charconv>
@@ -94,19 +93,19 @@ std::filesystem::path LogFiles::folder_of(const std::filesystem::path& state,
 std::filesystem::path LogFiles::path_of(const LogFile& file) const { return folder_ / file.name(); }
 
 Result<std::uint64_t> LogFiles::free_pages() const {
-  struct statvfs disk {};
-  if (statvfs(folder_.c_str(), &disk) != 0) return os::refused("look at", folder_.native());
-  // A file system that has no size, as some over the network, says 0 for both.
-  if (disk.f_blocks == 0) return kPageLimit;
-  const std::uint64_t free = std::uint64_t{disk.f_bavail} * disk.f_frsize;
-  return (free - std::min(free, left_free_)) / kPageBytes;
+  // The first write makes the folder.
+  Result<DiskRoom> room = DiskRoom::of(folder_);
+  if (!room && errno == ENOENT) room = DiskRoom::of(folder_.parent_path() / ".");
+  return room.map([&](DiskRoom one) {
+    return std::min<std::uint64_t>(one.free_above(left_free_) / kPageBytes, kPageLimit);
+  });
 }
 
 LogJobEnd LogFiles::list() const {
   LogJobEnd end;
   std::error_code error;
   std::filesystem::directory_iterator entry(folder_, error);
-  if (error == std::errc::no_such_file_or_directory) return end;
+  if (error == std::errc::no_such_file_or_directory) error.clear();
   for (; entry != std::filesystem::directory_iterator(); entry.increment(error)) {
     const std::optional<LogFile> file = log_file_named(entry->path().filename().native());
     if (!file) continue;

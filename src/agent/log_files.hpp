@@ -4,6 +4,7 @@
 #include <atomic>
 #include <filesystem>
 
+#include "agent/disk_room.hpp"
 #include "agent/tasks.hpp"
 #include "protocol/state/log_disk.hpp"
 
@@ -12,15 +13,12 @@ namespace hearsay::agent {
 // Every call waits for the disk. No descriptor outlives one.
 class LogFiles {
  public:
-  // So that `copies` and the fleet record still work when logs have filled the disk.
-  static constexpr std::uint64_t kLeftFreeBytes = 256 << 20;
-
   // Each fleet has its own, so it stays in place when another fleet uses the state folder.
   static std::filesystem::path folder_of(const std::filesystem::path& state,
                                          std::uint64_t fleet_id);
 
   // The folder is made by the first write.
-  explicit LogFiles(std::filesystem::path folder, std::uint64_t left_free = kLeftFreeBytes)
+  explicit LogFiles(std::filesystem::path folder, std::uint64_t left_free = DiskRoom::kLeftByLogs)
       : folder_(std::move(folder)), left_free_(left_free) {}
 
   // As in `LogDisk::begin`.

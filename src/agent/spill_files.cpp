@@ -3,12 +3,12 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/stat.h>
-#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 
+#include "agent/disk_room.hpp"
 #include "fleet/text.hpp"
 #include "os/descriptor.hpp"
 #include "os/folders.hpp"
@@ -68,16 +68,16 @@ Result<> SpillFiles::write(WorkerId worker, std::uint64_t offset, Bytes bytes) {
 
 Result<> SpillFiles::try_write(WorkerId worker, std::uint64_t offset, Bytes bytes) {
   const auto folder = folder_of(worker);
-  struct statvfs disk {};
-  if (statvfs(folder.c_str(), &disk) != 0) {
+  Result<DiskRoom> room = DiskRoom::of(folder);
+  if (!room) {
     mkdir(folder_.c_str(), 0700);
-    if (mkdir(folder.c_str(), 0700) != 0 || statvfs(folder.c_str(), &disk) != 0) {
-      return os::refused("make", folder.native());
-    }
+    if (mkdir(folder.c_str(), 0700) != 0) return os::refused("make", folder.native());
+    if (room = DiskRoom::of(folder); !room) return fail(room.error());
   }
-  if (disk.f_bavail * disk.f_frsize < spare_bytes_ + bytes.size()) {
+  if (const std::uint64_t left = spare_bytes_.value_or(room->left_by_spills());
+      room->free_above(left) < bytes.size()) {
     return fail(Errc::io, fmt::format("cannot write to {}: under {} MiB would stay free",
-                                      folder.native(), spare_bytes_ >> 20));
+                                      folder.native(), left >> 20));
   }
   // Writing on past the end of a lost file would leave a hole, which `check` cannot see.
   if (std::exchange(ends_[worker], 0) == offset && offset % kSegmentBytes != 0) {

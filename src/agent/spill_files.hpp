@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <hearsay/types.hpp>
 #include <map>
+#include <optional>
 
 namespace hearsay::agent {
 
@@ -13,13 +14,12 @@ namespace hearsay::agent {
 class SpillFiles {
  public:
   static constexpr std::uint64_t kSegmentBytes = 64 << 20;
-  // Left free, so that a deep queue never keeps the incarnation record from being stored.
-  static constexpr std::uint64_t kSpareBytes = 64 << 20;
   // Bytes whose reading has failed for so long are lost. A bad sector must not hold a queue for
   // good.
   static constexpr std::chrono::milliseconds kPatience{10'000};
 
-  explicit SpillFiles(std::filesystem::path folder, std::uint64_t spare_bytes = kSpareBytes,
+  // It leaves `spare_bytes` free, or else what `DiskRoom` says.
+  explicit SpillFiles(std::filesystem::path folder, std::optional<std::uint64_t> spare_bytes = {},
                       std::chrono::milliseconds patience = kPatience)
       : folder_(std::move(folder)), spare_bytes_(spare_bytes), patience_(patience) {}
 
@@ -41,7 +41,7 @@ class SpillFiles {
   [[nodiscard]] std::filesystem::path folder_of(WorkerId worker) const;
 
   std::filesystem::path folder_;
-  std::uint64_t spare_bytes_;
+  std::optional<std::uint64_t> spare_bytes_;
   std::chrono::milliseconds patience_;
   mutable std::map<WorkerId, Errors> errors_;
   std::map<WorkerId, std::uint64_t> first_segments_;  // No file below these is left.

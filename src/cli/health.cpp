@@ -200,8 +200,9 @@ Exit show_health(const ViewOptions& options) {
     }
     if (unclaimed != 0) {
       fmt::print(
-          "\nThis disk keeps {} of workers that the fleet does not have, or from before a recovery "
-          "or a new founding. If none is needed, run `hearsay discard-unclaimed`.\n",
+          "\nThis disk keeps {} of workers that the fleet does not have, or from before a "
+          "recovery, "
+          "a new founding or its write-off. If none is needed, run `hearsay discard-unclaimed`.\n",
           counted(unclaimed, "version"));
     }
   }

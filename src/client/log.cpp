@@ -187,8 +187,8 @@ Result<> RoomLog::begin_writing(std::size_t ring) {
   const std::size_t max_state_bytes = visit_->view().header->geometry.state.max_state_bytes;
   LogWriter writer(visit_->access(), ring, reader_->head(), LogLimits::within(max_state_bytes));
   writer.follow_quota();
-  // Its set could never change while it had to hand on a head that no member has whole.
-  if (reader_->replaces_damaged()) writer.outlive_earlier();
+  // As after a rewrite, or each restore would leave a whole log on three disks.
+  if (reader_->replaces_log()) writer.outlive_earlier();
   // A wait for a commit may outlast this log.
   const auto trouble = [room = visit_->room(), gauge = writer.gauge()] { return gauge.read(); };
   return LogOwner::begin_log(*own_, trouble).map([&] { writer_.emplace(std::move(writer)); });

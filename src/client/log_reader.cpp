@@ -39,12 +39,16 @@ bool LogReader::keep_desk(Time now) {
   if (desk_ && move_lease(lease_, lease_.number)) return true;
   forget_asks();
   seated_at_ = now;
-  for (desk_ = 0; *desk_ < usable_desks_; ++*desk_) {
-    const DeskLease other = desk().lease.load();
-    // One that ends too far ahead is from before a step of the clock.
-    const bool stands =
-        other.until_ms > lease_ms(now) && other.until_ms <= lease_ms(now + 2 * kLease);
-    if (!stands && move_lease(other, other.number + 1)) return true;
+  // A lease that has run out may be that of a reader which polls seldom, with its pages waiting.
+  for (const bool takes_any : {false, true}) {
+    for (desk_ = 0; *desk_ < usable_desks_; ++*desk_) {
+      const DeskLease other = desk().lease.load();
+      // One that ends too far ahead is from before a step of the clock.
+      const bool stands =
+          other.until_ms > lease_ms(now) && other.until_ms <= lease_ms(now + 2 * kLease);
+      if ((takes_any ? !stands : other.until_ms == 0) && move_lease(other, other.number + 1))
+        return true;
+    }
   }
   desk_.reset();
   access_.room.header().desk_wanted_at.store(now);
@@ -114,8 +118,9 @@ Result<> LogReader::try_open(Time now, Stamp replaced) {
   impasse_ = answer->impasse;
   impasse_.obstacle = doubt_about(impasse_.obstacle, answer->newer);
   // Such a log may never be read again, and so must be replaceable unread.
-  replaces_damaged_ = replaced.known() && impasse_.obstacle == StateObstacle::log_damaged;
-  if (replaces_damaged_) impasse_ = {};
+  const bool is_damaged = impasse_.obstacle == StateObstacle::log_damaged;
+  replaces_log_ = replaced.known() && (is_damaged || VersionKind::of(answer->kind).is_head);
+  if (replaces_log_ && is_damaged) impasse_ = {};
   if (impasse_) return fail(Errc::empty);
   if (replaced.known() && std::max(answer->stamp, answer->newer) != replaced)
     return fail(Errc::superseded, "the version to replace is not the worker's newest");

@@ -38,7 +38,7 @@ class LogReader {
   [[nodiscard]] Stamp stamp() const { return stamp_; }
   // Its `saved` is as of now.
   [[nodiscard]] const LogHead& head() const { return head_; }
-  [[nodiscard]] bool replaces_damaged() const { return replaces_damaged_; }
+  [[nodiscard]] bool replaces_log() const { return replaces_log_; }
   // What was last in the way of the head, or of pages. Nothing, if only the agent is awaited.
   [[nodiscard]] Impasse impasse() const { return impasse_; }
   [[nodiscard]] LogTrouble trouble() const { return trouble_; }
@@ -75,7 +75,7 @@ class LogReader {
 
   Stamp stamp_;
   LogHead head_;
-  bool replaces_damaged_ = false;
+  bool replaces_log_ = false;
   std::optional<PageReader> records_;
   std::vector<std::byte> copied_;
   Bytes unfed_;            // Of those.

@@ -65,6 +65,8 @@ endforeach()
 search_test(sets HoldAcrossABoot holds BOOTS=1)
 search_test(sets HoldWithTwoLostDisks holds MACHINES=3 BOOTS=2)
 search_test(sets HoldWhenChangesRace holds MACHINES=3 CHANGES=2 BOOTS=0)
+search_test(sets HoldWithOnePassedOver holds PASSES_OVER=1 MACHINES=3 BOOTS=2)
+search_test(sets FailWith.THE_PASSED_OVER_ARE_HEARD fails PASSES_OVER=1 THE_PASSED_OVER_ARE_HEARD)
 search_test(sets FailWith.NO_COMPARE fails NO_COMPARE CHANGES=2 BOOTS=0)
 foreach(flag DISKS_ARE_TRUSTED TWO_DISKS_ARE_ENOUGH NO_SEAL TWO_DISKS_SEAL TWO_OPEN_ARE_ENOUGH
     WITNESSES_ARE_NOT_ASKED ANY_LIFE_MAY_JOIN DROP_BEFORE_ADMISSION LOST=3)

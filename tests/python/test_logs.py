@@ -77,6 +77,18 @@ def test_published_state_changes_to_a_log_only_by_name(open_worker, w0, w1):
     assert (entry.obstacle, entry.newer, entry.out_of_reach) == ("kept_as_log", version, True)
 
 
+def test_a_log_that_replaces_another_outlives_it(open_worker, w0, w1):
+    log = w0.open_log(PATIENCE)
+    log.append(b"old")
+    old = save(w0, log)
+    w0.abandon()
+    w0 = open_worker("w0")
+    log = w0.open_log(PATIENCE, replaces=old)
+    log.append(b"new")
+    save(w0, log)
+    assert list(w1.read_log(0, PATIENCE, incarnation=old.incarnation)) == []
+
+
 def test_bad_input_is_refused_and_appends_nothing(w0):
     log = w0.open_log(PATIENCE)
     with pytest.raises(hearsay.TooLarge):

@@ -116,6 +116,24 @@ TEST_F(RealLogs, AFileThatHasLostSyncedPagesIsNotMadeLongAgain) {
   EXPECT_FALSE(std::filesystem::exists(folder));
 }
 
+TEST(DiskRoom, SpillsStopBeforeLogsWhereverLogsFit) {
+  for (std::uint64_t size = 257 << 20; size < std::uint64_t{1} << 44; size += size / 3) {
+    const DiskRoom room{size, size};
+    EXPECT_GT(room.left_by_spills(), DiskRoom::kLeftByLogs);
+    EXPECT_GT(room.free_above(room.left_by_spills()), 0);
+  }
+  EXPECT_EQ((DiskRoom{200 << 20, 0}.left_by_spills()), 64 << 20);
+}
+
+// That file system gives no size.
+TEST(DiskRoom, IsBoundlessWhereNoSizeIsKnown) {
+  EXPECT_EQ(DiskRoom::of("/proc").value().free, DiskRoom::kBoundless);
+}
+
+TEST_F(RealLogs, AListTellsOfRoomBeforeTheFirstWrite) {
+  EXPECT_GT(files.perform({}).free_pages, 0);
+}
+
 TEST_F(RealLogs, TheyLeaveRoomForOtherFiles) {
   files = LogFiles(folder, std::uint64_t{1} << 60);
   const LogJobEnd end = write(0, "a");

@@ -89,6 +89,52 @@ TEST_F(SlowSyncs, ADiskThatStaysHungHoldsUpNoSuccessorAndIsBlamed) {
   EXPECT_NE(said.find("gave up the last commit of w0"), std::string::npos) << said;
 }
 
+// The gate must read the commit's last page back, since later ones were synced with it.
+TEST_F(SlowSyncs, AHangBehindAWaitingCommitStopsNoAgent) {
+  files(0).sync_takes = 200 * kMillisecond;
+  commit_a_record(writers.at(3), 3);
+  rig.run_for(50 * kMillisecond);
+  commit_a_record(writers.at(0));
+  ASSERT_TRUE(writers.at(0).try_append(as_bytes(text_of(1, 100 * kPageBytes))));
+  const PageNumber synced = writers.at(0).gauge().ring->synced.load();
+  ASSERT_TRUE(rig.run_until([&] { return writers.at(0).gauge().ring->synced.load() != synced; },
+                            5 * kSecond));
+  rig.computers[0].disk.hung_until = rig.timeline.now() + 3 * kSecond;
+  EXPECT_TRUE(is_copied_within(0, 10 * kSecond));
+}
+
+TEST_F(SlowSyncs, OfOverASecondLetABusyDisksCommitBeSaved) {
+  files(0).sync_takes = 1500 * kMillisecond;
+  commit_a_record(writers.at(0));
+  for (int turn = 0; turn < 300; ++turn, rig.run_for(100 * kMillisecond))
+    commit_a_record(writers.at(3), 3);
+  EXPECT_TRUE(is_copied_within(0, kMillisecond));
+}
+
+class SlowDiskOfMany : public Saved {
+ protected:
+  static constexpr WorkerId kWorkers = 24;
+
+  SlowDiskOfMany() : Saved(fleet_of_large_states()) {}
+  static Fleet fleet_of_large_states() {
+    Fleet fleet = make_fleet(1, kWorkers);
+    fleet.settings = {};
+    return fleet;
+  }
+};
+
+TEST_F(SlowDiskOfMany, HoldsUpSuccessorsUntilTheirVersionsAreTaken) {
+  rig.computers[0].disk.hung_until = rig.timeline.now() + 3 * kSecond;
+  for (WorkerId worker = 0; worker < kWorkers; ++worker) publish(worker, text_of(worker, kLargest));
+  rig.run_for(1500 * kMillisecond);
+  ASSERT_LT(metrics(0).copies_kept, kWorkers) << "the store has room for all";
+  std::unique_ptr<WorkerProcess>& last = rig.workers[kWorkers - 1];
+  last.reset();
+  last = std::make_unique<WorkerProcess>(rig.computers[0], kWorkers - 1);
+  EXPECT_FALSE(rig.run_until([&] { return last->try_open(); }, kSecond));
+  EXPECT_TRUE(rig.run_until([&] { return last->try_open(); }, 2 * kSecond));
+}
+
 class LongCopy : public TroubledAmong<7> {
  protected:
   // The worker has committed on a machine that has yet to get its log.
@@ -112,11 +158,29 @@ class LongCopy : public TroubledAmong<7> {
   Fleet file;
 };
 
+TEST_F(LongCopy, HidesNoSavedCommit) {
+  rig.run_for(kSecond);
+  expect_read(0, saved);
+}
+
 TEST_F(LongCopy, MakesItsMachineUnsafeToStop) {
   rig.run_for(4 * kSecond);
   EXPECT_FALSE(is_safe_to_stop(heir));
   EXPECT_TRUE(is_copied_within(0, 60 * kSecond));
   EXPECT_TRUE(rig.run_until([&] { return is_safe_to_stop(heir); }, 60 * kSecond));
+}
+
+TEST_F(LongCopy, IsHandedOnAfterAShortCut) {
+  rig.workers[0].reset();
+  install(with_move(file, 0, 0));
+  rig.run_for(2 * kSecond);
+  isolate(heir);
+  rig.run_for(2 * kSecond);
+  for (const Computer& other : rig.computers) {
+    if (other.index() != heir) rig.mend(rig.computers[heir], other);
+  }
+  ASSERT_TRUE(opens_on(0, 0, 120 * kSecond));
+  expect_read(0, last);
 }
 
 TEST_F(LongCopy, IsHandedOnBeforeARetiredMachineIsSafeToStop) {
@@ -127,6 +191,60 @@ TEST_F(LongCopy, IsHandedOnBeforeARetiredMachineIsSafeToStop) {
   power_off({heir});
   EXPECT_TRUE(opens_on(0, 0));
   expect_read(0, last);
+}
+
+class UnsavedCommit : public TroubledAmong<5> {
+ protected:
+  // It is whole on its own machine, whose pages then stop or crawl.
+  void strand_a_commit(const std::function<void()>& harm) {
+    const auto log = author();
+    saved = save(*log, 5);
+    heir = a_machine_outside(keepers(saved));
+    const Commit unsaved = commit(*log, 2000);
+    ASSERT_TRUE(
+        rig.run_until([&] { return fetch(0, 0).newer == unsaved.stamp && fetch(0, 0).copies != 0; },
+                      10 * kSecond));
+    ASSERT_EQ(keepers(unsaved), Machines{0});
+    harm();
+    rig.run_for(2 * kSecond);
+  }
+  void expect_fail_over() {
+    expect_read(heir, saved);
+    const std::unique_ptr<WorkerProcess> old = std::move(rig.workers[0]);
+    install(with_forced_move(first_file(), 0, heir));
+    ASSERT_TRUE(opens_on(0, heir));
+    expect_read(heir, saved);
+    LogWriter writer = writer_on(heir, saved.head);
+    commit_a_record(writer);
+    EXPECT_TRUE(is_copied_within(0, 8 * kSecond));
+  }
+
+  Commit saved;
+  std::size_t heir = 0;
+};
+
+TEST_F(UnsavedCommit, IsHandedOnByAPlainMoveThroughAStall) {
+  strand_a_commit([&] {
+    rig.computers[0].disk.hung_until = rig.timeline.now() + 3 * kSecond;
+    rig.workers[0].reset();
+    install(with_move(first_file(), 0, heir));
+  });
+  ASSERT_TRUE(opens_on(0, heir, 60 * kSecond));
+  ASSERT_TRUE(opens_reader(heir));
+  EXPECT_GT(reader->stamp(), saved.stamp);
+}
+
+TEST_F(UnsavedCommit, OnAHungDiskHoldsUpNoReaderOrHeir) {
+  strand_a_commit([&] { rig.computers[0].disk.hung_until = rig.timeline.now() + 1000 * kSecond; });
+  expect_fail_over();
+}
+
+TEST_F(UnsavedCommit, BehindANarrowLinkHoldsUpNoReaderOrHeir) {
+  strand_a_commit([&] {
+    for (std::size_t machine = 1; machine < 5; ++machine)
+      rig.network.path(rig.computers[0].station, rig.computers[machine].station).throttle = 100'000;
+  });
+  expect_fail_over();
 }
 
 }  // namespace

@@ -121,6 +121,26 @@ TEST_F(RewrittenLog, GivesNoOlderCommitOfAnEarlierIncarnationFromADiskThatReturn
   }
 }
 
+TEST_F(RewrittenLog, ThatWasNeverSavedHidesNothingThatItsSuccessorWentOnFrom) {
+  const Commit saved = save(*author(), 1);
+  const std::size_t heir = a_machine_outside(keepers(saved));
+  ASSERT_TRUE(opens_on(0, 0));
+  isolate(0);
+  const auto unsaved = author(saved);
+  unsaved->trim();
+  commit(*unsaved, 1);
+  rig.run_for(kSecond);
+  power_off({0});
+  for (std::size_t other = 1; other < 5; ++other) rig.mend(rig.computers[0], rig.computers[other]);
+  install(with_forced_move(first_file(), 0, heir));
+  ASSERT_TRUE(opens_on(0, heir, 10 * kSecond));
+  save(*author(saved), 1);
+  boot(0);
+  rig.run_for(7 * kSecond);
+  ASSERT_TRUE(opens_reader(heir, saved.stamp.incarnation));
+  EXPECT_EQ(reader->stamp(), saved.stamp);
+}
+
 TEST_F(RewrittenLog, GivesNoOlderPublishedVersionEither) {
   const std::size_t away = keepers_of(0).back();
   power_off({away});

@@ -215,7 +215,7 @@ TEST_F(LongCopies, EndOverAVeryNarrowLink) {
   rig->network.path(rig->computers[0].station, rig->computers[1].station).throttle = kNarrow;
   commit(60 * kSecond);
   rig->run_for(150 * kSecond);
-  EXPECT_GT(rig->computers[1].disk.logs.pages_written * kPageBytes, 100 * kNarrow);
+  EXPECT_GT(rig->computers[1].disk.logs.pages_written * kPageBytes, 125 * kNarrow);
 }
 
 // Such a link keeps stalling. What was asked for before a stall takes a minute to send.

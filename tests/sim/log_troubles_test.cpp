@@ -18,6 +18,7 @@ TEST_F(TroubledLogs, APageThatAllHaveLostIsNamedAndItsFileCanBePutBack) {
   EXPECT_EQ(metrics(1).logs_damaged, 1);
   EXPECT_NE(said.find("no machine has page 4 of the file " + file.name()), std::string::npos);
 
+  EXPECT_NE(said.find("conv=notrunc,sparse"), std::string::npos) << "later pages would go";
   files(2).put_unsynced(file, 4, *backup);
   EXPECT_TRUE(is_kept_thrice_within(made, 10 * kSecond));
   expect_read(1, made);
@@ -215,6 +216,14 @@ TEST_F(TroubledLogs, ACommitThatWaitsForAFullDiskHidesNoSavedOne) {
   EXPECT_EQ(ring->trouble.load(), LogTrouble::none);
 }
 
+TEST_F(TroubledLogs, ACommitThatWaitsForAFullDiskHoldsUpNoSuccessor) {
+  LogWriter writer = writer_on(0);
+  files(0).full = 1;
+  commit_a_record(writer);
+  rig.run_for(kSecond);
+  EXPECT_TRUE(opens_on(0, 0)) << "it never opens";
+}
+
 TEST_F(TroubledLogsOfFive, ANewHomeWithNoRoomForTheLogSaysSo) {
   const Commit made = save(*author(), 50);
   const std::size_t heir = a_machine_outside(keepers(made));
@@ -238,24 +247,28 @@ TEST_F(TroubledLogs, ADiskThatHangsHoldsUpNoReadOnItsMachine) {
   EXPECT_EQ(read_rest().value_or(0), made.records.size()) << "the log cannot be read";
 }
 
-TEST_F(TroubledLogs, AReadOfAnUnsavedCommitEndsOnceItsOnlyMachineHasGone) {
+TEST_F(TroubledLogsOfFive, AReadOfAnUnsavedCommitEndsOnceItsOnlyMachinesHaveGone) {
   const auto log = author();
   const Commit saved = save(*log, 5);
-  files(1).full = files(2).full = 1;
+  const Machines members = keepers(saved);
+  const std::size_t outsider = a_machine_outside(members);
+  const Machines holders{0, *std::next(members.begin())};
+  for (std::size_t machine = 0; machine < 5; ++machine)
+    files(machine).full = !holders.contains(machine);
   const Commit unsaved = commit(*log, 20);
   rig.run_for(kSecond);
-  ASSERT_TRUE(opens_reader(1));
+  ASSERT_TRUE(opens_reader(outsider));
   ASSERT_EQ(reader->stamp(), unsaved.stamp);
-  cut_power(0);
+  power_off(holders);
   // Their failed writes may have left some of its pages.
-  for (const std::size_t machine : {1, 2}) {
-    if (files(machine).files().contains(file_of(unsaved, 5)))
+  for (std::size_t machine = 0; machine < 5; ++machine) {
+    if (!holders.contains(machine) && files(machine).files().contains(file_of(unsaved, 5)))
       files(machine).cut_short(file_of(unsaved, 5), 5);
   }
   const Result<std::size_t> read = read_rest();
   EXPECT_TRUE(!read && read.error().code == Errc::io) << "the read never ends";
   reader->give_back_desk();
-  expect_read(1, saved);
+  expect_read(outsider, saved);
 }
 
 using ManyLogs = TroubledAmong<1, 8>;

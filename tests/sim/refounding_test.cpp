@@ -374,14 +374,27 @@ TEST_F(MoveLostByAll, BuriesNoLaterSave) {
   expect_sure(0, 0, saved);
 }
 
-// See journal/bugs/stay-made-twice-buries-saves.md.
-TEST_F(MoveLostByAll, ExpectedToFail_BuriesNoLaterSaveIfItIsMadeAgainFirst) {
+TEST_F(MoveLostByAll, BuriesNoLaterSaveIfItIsMadeAgainFirst) {
   move_to_the_lost_home();
   rig.run_for(2 * kSecond);
   boot(kLostHome);
   rig.run_for(10 * kSecond);
-  const Stamp given = fetch(0, 0).stamp;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(given, saved), "given");
+  expect_sure(0, 0, saved);
+}
+
+// A power loss would otherwise leave it on a member's disk.
+TEST_F(MoveLostByAll, IsErasedBeforeItsMachineJoinsTheSet) {
+  move_to_the_lost_home();
+  rig.run_for(2 * kSecond);
+  boot(kLostHome);
+  const Computer& home = rig.computers[kLostHome];
+  ASSERT_TRUE(
+      rig.run_until([&] { return home.view() && home.view()->set_mark(0).load().is_promised != 0; },
+                    20 * kSecond, 100 * kMicrosecond));
+  power_off({kLostHome});
+  boot(kLostHome);
+  rig.run_for(10 * kSecond);
+  expect_sure(0, 0, saved);
 }
 
 TEST_F(MoveLostByAll, BuriesNoLaterSaveIfItIsMadeAgainAndTheDiskIsWhole) {

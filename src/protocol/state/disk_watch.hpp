@@ -16,8 +16,8 @@ class DiskWatch {
   explicit DiskWatch(const Context& context) : context_(context) {}
 
   // A job has begun, or a step of it has ended.
-  void note_step(Queue queue) { since_[static_cast<std::size_t>(queue)] = context_.now; }
-  void note_end(Queue queue) { since_[static_cast<std::size_t>(queue)] = kEndOfTime; }
+  void note_step(Queue queue) { note(queue, context_.now); }
+  void note_end(Queue queue) { note(queue, kEndOfTime); }
 
   // `kEndOfTime` if it has no job.
   [[nodiscard]] Time waiting_since() const { return std::ranges::min(since_); }
@@ -33,10 +33,21 @@ class DiskWatch {
     return std::max(waiting_since(), context_.awake_since) <
            context_.now - context_.tuning.state.disk_patience;
   }
+  // It is passed over, or was a moment ago, but what only it has may yet be had.
+  [[nodiscard]] bool is_slow() const {
+    return !has_given_out() &&
+           (is_hung() || unstuck_at_ > context_.now - context_.tuning.state.disk_timeout);
+  }
 
  private:
+  void note(Queue queue, Time since) {
+    if (is_stuck(queue)) unstuck_at_ = context_.now;
+    since_[static_cast<std::size_t>(queue)] = since;
+  }
+
   const Context& context_;
   std::array<Time, 2> since_{kEndOfTime, kEndOfTime};
+  Time unstuck_at_ = kLongAgo;
 };
 
 }  // namespace hearsay

@@ -23,7 +23,7 @@ class Dropping {
   void tick();
 
  private:
-  [[nodiscard]] bool is_needless(const RecordedWorker& worker) const;
+  [[nodiscard]] bool is_of_use(const RecordedWorker& worker) const;
   [[nodiscard]] bool may_unread_blocks_matter() const;
 
   const Context& context_;

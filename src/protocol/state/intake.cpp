@@ -130,11 +130,13 @@ std::optional<Compliance> Intake::pursue(const StateQuestion& question, Time cam
   }
   bool has_all = true;
   for (const Sighting& goal : question.goals.span()) {
+    if (is_binding && !store_.has(subject, goal.stamp)) gate_.make_way_for(subject, goal.stamp);
     const std::optional<Compliance> result = pursue(subject, goal, came_at);
     if (result && result != Compliance::done) return result;
     has_all = has_all && result;
   }
-  if (!has_all || (is_binding && store_.is_taking_over(subject))) {
+  if (!has_all ||
+      (is_binding && (store_.is_taking_over(subject) || store_.is_erasing_foreign(subject)))) {
     pursued_at_[subject] = context_.now;
     return std::nullopt;
   }

@@ -180,15 +180,26 @@ void LogDesks::pull() {
   }
 }
 
+// A reader that polls seldom has yet to take its pages. They stay unless the memory is wanted.
 void LogDesks::tick() {
   constexpr Time kKeptFor = 2 * kSecond;
+  const std::uint64_t refusals = context_.metrics.log_room_refusals;
+  const bool is_wanted = std::exchange(refusals_seen_, refusals) != refusals;
   for (std::size_t desk = 0; desk < kLogDesks; ++desk) {
     if (!used_at_[desk]) continue;
     const auto places = std::span(taken_).subspan(desk * kLogDeskPlaces, kLogDeskPlaces);
     if (std::ranges::any_of(places, &Taken::number)) used_at_[desk] = context_.now;
-    if (context_.now - *used_at_[desk] < kKeptFor) continue;
-    used_at_[desk].reset();
+    const Time idle_for = context_.now - *used_at_[desk];
+    if (idle_for < kKeptFor) continue;
     ahead_[desk].clear();
+    std::atomic<DeskLease>& shared = areas_.room.header().desks[desk].lease;
+    DeskLease lease = shared.load();
+    if (lease.until_ms != 0) {
+      if (!is_wanted && idle_for < context_.tuning.logs.linger) continue;
+      // Its reader then asks again, and does not take zeros for its pages.
+      if (!shared.compare_exchange_strong(lease, {(lease.number + 1U) & 0xffffffU, 0})) continue;
+    }
+    used_at_[desk].reset();
     areas_.give_back(areas_.room.desk_area(desk));
   }
 }

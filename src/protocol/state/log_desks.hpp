@@ -22,6 +22,7 @@ class LogDesks final : public LookupUser {
   void tick();
 
   void on_bytes(std::uint64_t number, Bytes bytes) override;
+  [[nodiscard]] bool needs_pages() const override { return true; }
   void on_found(std::uint64_t number, const Found& found) override;
 
  private:
@@ -69,6 +70,7 @@ class LogDesks final : public LookupUser {
   std::array<std::optional<Time>, kLogDesks> used_at_;  // Of the desks that have their areas.
   std::array<Aheads, kLogDesks> ahead_;
   std::uint64_t asks_ = 0;
+  std::uint64_t refusals_seen_ = 0;
 };
 
 }  // namespace hearsay

@@ -45,10 +45,21 @@ LogGate::Held* LogGate::find(Store::Key key, std::uint64_t serial) {
              : nullptr;
 }
 
+void LogGate::make_way_for(WorkerId subject, Stamp stamp) {
+  const Store::Key key{subject, stamp.incarnation};
+  if (!is_overdue(key)) return;
+  Held& held = held_.at(key);
+  held.is_in_the_way |= !held.is_own && held.stamp > stamp;
+}
+
+void LogGate::drop_pieces(Held& held) {
+  for (const Piece& piece : std::exchange(held.pieces, {})) pulls_.abandon(*piece.stretch);
+}
+
 void LogGate::give_up(Held& held, Failure failure) {
   held.failure = failure;
   held.failed_at = context_.now;
-  held.pieces.clear();
+  drop_pieces(held);
   has_changed_ = true;
 }
 
@@ -90,7 +101,8 @@ bool LogGate::prove(Store::Key key, Held& held) {
 }
 
 bool LogGate::review(Store::Key key, Held& held) {
-  if (held.owner != placement_.owner_of(key.first) || held.lineage != placement_.record().lineage)
+  if (held.is_in_the_way || held.owner != placement_.owner_of(key.first) ||
+      held.lineage != placement_.record().lineage)
     return true;
   if (held.failure) return context_.now - held.failed_at >= context_.tuning.state.disk_retry_gap;
   if (store_.wants(key.first, held.stamp)) {
@@ -132,9 +144,9 @@ void LogGate::on_not_got(Store::Key key, Held& held, const Stretch& stretch, Pag
   complain_at_ = context_.now + 60 * kSecond;
   context_.host.log(
       LogLevel::error,
-      fmt::format("the log of {} cannot be read, since no machine has page {} of the file {}: put "
-                  "that file back from a backup of any machine's state folder, or use "
-                  "`hearsay log restore`",
+      fmt::format("the log of {} cannot be read, since no machine has page {} of the file {}: lay "
+                  "that file from a backup of any machine's state folder over it, with `dd "
+                  "if=BACKUP of=FILE bs=4096 conv=notrunc,sparse`, or use `hearsay log restore`",
                   worker->name, page % context_.tuning.logs.file_pages, file.name()));
 }
 
@@ -210,6 +222,13 @@ void LogGate::pull_for_all() {
   for (const auto& [count, key] : lacking) {
     if (pulling.contains(key.first)) continue;
     Held& held = held_.at(key);
+    // A long copy that cannot end would fill the disk and the link, again and again.
+    const std::optional<bool> has_room =
+        count <= context_.tuning.logs.most_stretch_pages
+            ? true
+            : logs_.has_room_for(store_.pages().count_beyond_files(held.owner, *held.head));
+    if (has_room == false) give_up(held, Failure::unable);
+    if (has_room != true) continue;
     pull(key, held, open);
     if (held.pieces.empty()) continue;
     if (count > kMostPieces * logs_.stretch_pages()) return;
@@ -223,6 +242,7 @@ bool LogGate::serve() {
       ++next;
       continue;
     }
+    drop_pieces(next->second);
     store_.lend(Store::Loan::heads, held_bytes_ -= heap_for(*next->second.head));
     next = held_.erase(next);
     has_changed_ = true;

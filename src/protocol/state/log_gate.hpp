@@ -37,11 +37,14 @@ class LogGate {
   void for_each_head(const Store::HeadVisitor& visit) const;
   // Those with a head that has waited since then, or longer, and has not failed.
   [[nodiscard]] std::vector<WorkerId> subjects_held_since(Time time) const;
-  // Whether that incarnation's has.
-  [[nodiscard]] bool is_held_since(Store::Key key, Time time) const {
+  // Whether that incarnation's has failed, or is long in coming.
+  [[nodiscard]] bool is_overdue(Store::Key key) const {
     const auto found = held_.find(key);
-    return found != held_.end() && found->second.held_at <= time;
+    return found != held_.end() && (found->second.failure || context_.now - found->second.held_at >=
+                                                                 context_.tuning.state.slow_after);
   }
+  // Gives up another machine's head that is overdue and later than that one, which is enough.
+  void make_way_for(WorkerId subject, Stamp stamp);
   // How many it has pulled and synced so far.
   [[nodiscard]] std::uint64_t pages_synced() const { return pages_synced_; }
 
@@ -72,12 +75,14 @@ class LogGate {
     std::deque<Piece> pieces = {};  // In the head's order.
     std::size_t proven = 0;         // So many of its runs end in the very page that it names.
     bool is_proving = false;
+    bool is_in_the_way = false;
     std::optional<Failure> failure = {};
     Time failed_at = 0;
   };
 
   // Null if it has failed or gone.
   Held* find(Store::Key key, std::uint64_t serial);
+  void drop_pieces(Held& held);
   void give_up(Held& held, Failure failure);
   // Returns whether it is to go.
   bool review(Store::Key key, Held& held);

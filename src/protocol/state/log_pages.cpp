@@ -114,6 +114,21 @@ std::uint32_t LogPages::kept_pages(const LogFile& file) const {
   return static_cast<std::uint32_t>(end - range.first);
 }
 
+std::uint64_t LogPages::count_beyond_files(Owner owner, const LogHead& head) const {
+  std::uint64_t count = head.pages();
+  for (const NamedPages& named : head.runs) {
+    const RunKey run{owner, named.run};
+    const auto end = files.upper_bound(file_of(run, named.end - 1));
+    for (auto file = files.lower_bound(file_of(run, named.first)); file != end; ++file) {
+      const PageNumber start = range_of(file->first).first;
+      count -=
+          PageRange{std::max(named.first, start), std::min(named.end, start + file->second.pages)}
+              .size();
+    }
+  }
+  return count;
+}
+
 bool LogPages::may_have(RunKey run, PageNumber page) const {
   const auto file = files.find(file_of(run, page));
   return file != files.end() && page % file_pages_ < file->second.pages;

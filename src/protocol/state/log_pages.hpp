@@ -19,6 +19,7 @@ class LogPages {
     Time used_at = 0;                   // When it was last written, or seen to be named.
     bool is_doomed = false;             // None of its pages counts, and it is about to be removed.
     std::vector<PageRange> holes = {};  // As it was last listed.
+    Time read_at = kLongAgo;            // For a reader, or another machine.
 
     void note_use(Time now) {
       used_at = now;
@@ -64,6 +65,8 @@ class LogPages {
   }
   // How far into the file the pages that count reach.
   [[nodiscard]] std::uint32_t kept_pages(const LogFile& file) const;
+  // How many of those that the head names would make a file longer.
+  [[nodiscard]] std::uint64_t count_beyond_files(Owner owner, const LogHead& head) const;
   // Whether a file is long enough to have that page.
   [[nodiscard]] bool may_have(RunKey run, PageNumber page) const;
 

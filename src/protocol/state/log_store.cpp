@@ -70,6 +70,21 @@ SharedStretch LogStore::take_wide_stretch(RunKey run, PageRange range) {
   return std::make_shared<Stretch>(run, range, held_wide_);
 }
 
+// A no takes a fresher count than a yes, which the next write puts right.
+std::optional<bool> LogStore::has_room_for(std::uint64_t pages) {
+  const bool fits = pages <= free_pages_ + unnamed_pages_;
+  if (counted_at_ < context_.now - (fits ? 2 * tuning_.list_gap : tuning_.review_gap)) {
+    list_at_ = std::min(list_at_, context_.now);
+    return std::nullopt;
+  }
+  if (fits) return true;
+  if (std::exchange(lacked_room_at_, context_.now) < context_.now - tuning_.list_gap) {
+    context_.warn("this disk has no room for the " +
+                  std::to_string((pages * kPageBytes >> 20) + 1) + " MiB that it lacks of a log");
+  }
+  return false;
+}
+
 void LogStore::write(SharedStretch stretch, Done done) {
   HEARSAY_ASSERT(stretch->is_full());
   writes_.push_back({LogJob::Kind::write, std::move(stretch), std::move(done)});
@@ -78,6 +93,8 @@ void LogStore::write(SharedStretch stretch, Done done) {
 // It may be asked for after this turn's `serve`.
 void LogStore::enqueue_read(LogJob::Kind kind, SharedStretch stretch, Done done) {
   HEARSAY_ASSERT(!stretch->is_full());
+  const auto file = pages_.files.find(pages_.file_of(stretch->run(), stretch->range().first));
+  if (kind == LogJob::Kind::read && file != pages_.files.end()) file->second.read_at = context_.now;
   const bool is_idle = jobs_.empty() && !has_work();
   reads_.push_back({kind, std::move(stretch), std::move(done)});
   if (is_idle) begin_read();
@@ -220,7 +237,7 @@ bool LogStore::serve() {
   }
   const std::size_t begun =
       !jobs_.empty() && jobs_[0].kind != LogJob::Kind::write && !jobs_[0].bytes.empty() ? 1 : 0;
-  for (std::size_t left = is_hung() ? reads_.size() - begun : 0; left != 0; --left) {
+  for (std::size_t left = has_given_out() ? reads_.size() - begun : 0; left != 0; --left) {
     finish(reads_, std::next(reads_.begin(), static_cast<std::ptrdiff_t>(begun)),
            fail(Errc::io, "the disk hangs"));
   }
@@ -244,6 +261,7 @@ void LogStore::note_loss(const std::string& cause) {
 
 void LogStore::end_list(const LogJobEnd& end) {
   list_at_ = end.outcome && end.files.empty() ? kEndOfTime : context_.now + tuning_.list_gap;
+  counted_at_ = context_.now;
   if (!end.outcome) {
     ++context_.metrics.copy_disk_failures;
     return context_.warn(end.outcome.error().detail);

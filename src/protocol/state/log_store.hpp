@@ -39,7 +39,7 @@ class LogStore {
   // `incompatible` if this disk has another history of that run.
   void write(SharedStretch stretch, Done done);
   // Fills the stretch as far as this disk can, even with pages that do not count. Fails if the
-  // disk may have more than it gave, or hangs before the read begins.
+  // disk may have more than it gave, or gives out before the read begins.
   void read(SharedStretch stretch, Done done) {
     enqueue_read(LogJob::Kind::read, std::move(stretch), std::move(done));
   }
@@ -49,10 +49,16 @@ class LogStore {
   bool serve();
   // Call each tick. Reads pages back now and then, so that damage is found while copies exist.
   void tick();
+  // Whether the disk has room for so many more pages, once the files that no head names have gone.
+  // Nothing while it is being asked.
+  std::optional<bool> has_room_for(std::uint64_t pages);
+  void note_unnamed(std::uint64_t pages) { unnamed_pages_ = pages; }
   // Removes the file, unless it is no longer doomed by then.
   void remove(const LogFile& file) { removals_.insert(file); }
 
   [[nodiscard]] bool is_hung() const { return store_.disk().is_stuck(DiskWatch::Queue::logs); }
+  // Until then a read that has been asked for keeps its turn, which comes after the present job.
+  [[nodiscard]] bool has_given_out() const { return is_hung() && store_.disk().has_given_out(); }
   // A disk that nobody tries any more is not held to its last refusal for ever.
   [[nodiscard]] bool is_refusing() const {
     return is_hung() || (write_failure_ && context_.now - write_failed_at_ < tuning_.list_gap);
@@ -61,7 +67,9 @@ class LogStore {
   [[nodiscard]] bool may_have(RunKey run, PageNumber page) const {
     return pages_.may_have(run, page);
   }
-  [[nodiscard]] bool is_full() const { return write_failure_ == Errc::no_room; }
+  [[nodiscard]] bool is_full() const {
+    return write_failure_ == Errc::no_room || lacked_room_at_ > context_.now - tuning_.list_gap;
+  }
   [[nodiscard]] std::size_t stretch_pages() const;
 
   // For whoever drains the workers' rings to set. It is asked afresh each time.
@@ -124,6 +132,9 @@ class LogStore {
   std::optional<Errc> write_failure_;  // Of the last.
   Time write_failed_at_ = 0;
   std::uint64_t free_pages_ = 0;
+  std::uint64_t unnamed_pages_ = 0;
+  Time counted_at_ = kLongAgo;  // When it was last listed.
+  Time lacked_room_at_ = kLongAgo;
   std::pair<RunKey, PageNumber> scrubbed_;
   Time scrub_at_ = 0;
 };

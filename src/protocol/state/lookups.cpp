@@ -12,8 +12,10 @@ void Lookups::cancel(std::uint64_t number) {
 }
 
 // The one that most likely has the best version, and is nearest.
-std::optional<MachineId> Lookups::first_giver(MachineId home, const CopySet& set) const {
-  if (placement_.may_answer(home, context_.now)) return home;
+std::optional<MachineId> Lookups::first_giver(const Lookup& lookup, const CopySet& set) const {
+  // The stocks then show which.
+  if (lookup.passed_over) return std::nullopt;
+  if (placement_.may_answer(lookup.round.home, context_.now)) return lookup.round.home;
   if (record_.current().includes(set, context_.self)) return context_.self;
   for (const MachineId member : set.members()) {
     if (placement_.is_present(member) && placement_.has_route(member)) return member;
@@ -48,7 +50,7 @@ void Lookups::begin_round(Lookup& lookup) {
   round.owner = placement_.owner_of(lookup.subject);
   round.home = placement_.home_of(lookup.subject);
   round.reading = SetReading(record_.current(), set);
-  if (lookup.subject != kRecordSubject) round.giver = first_giver(round.home, set);
+  if (lookup.subject != kRecordSubject) round.giver = first_giver(lookup, set);
   if (round.giver) questions_.ask(round.question, *round.giver, lookup.most_bytes);
   questions_.ask_members(round.question, round.reading);
   round.earlier_homes = placement_.earlier_homes(lookup.subject);
@@ -65,6 +67,8 @@ void Lookups::start_again(Lookup& lookup, Time delay) {
 void Lookups::take_answer(Lookup& lookup, MachineId machine, const StateAnswer& answer) {
   Round& round = lookup.round;
   Found& found = lookup.found;
+  if (machine == lookup.passed_over)
+    return round.reading.note_standing(record_.current(), machine, answer.stock);
   round.reading.note(record_.current(), machine, answer.stock);
   found.newer =
       std::max({found.newer, answer.newer, round.reading.known().of(lookup.incarnation).stamp});
@@ -173,12 +177,36 @@ void Lookups::advance(Lookup& lookup) {
     return start_again(lookup, tuning_.set_review_gap);
   // A copy can reach the disk before the entry that names its set, so a new agent may have one that
   // its record knows nothing of. The answer stays unsure.
-  if (*verdict && !lookup.found.stamp.known() && !std::exchange(round.has_looked_here, true) &&
+  if (*verdict && !lookup.found.stamp.known() && lookup.passed_over != context_.self &&
+      !std::exchange(round.has_looked_here, true) &&
       questions_.ask(round.question, context_.self, lookup.most_bytes)) {
     round.giver = context_.self;
     return;
   }
-  finish(lookup, *verdict);
+  if (*verdict || !awaits_lone_commit(lookup)) finish(lookup, *verdict);
+}
+
+// If the members soon have what was newest at first, its pages come at a useful pace. Otherwise the
+// lookup starts again without that machine. This machine's own is given up only with its disk.
+bool Lookups::awaits_lone_commit(Lookup& lookup) {
+  const SetReading& reading = lookup.round.reading;
+  const std::optional<MachineId> holder = reading.lone_holder(lookup.incarnation);
+  if (!holder || lookup.passed_over || !lookup.user->needs_pages()) return false;
+  const Stamp newest = reading.known().of(lookup.incarnation).stamp;
+  if (!lookup.lone_commit.known()) {
+    lookup.lone_commit = newest;
+    lookup.lone_since = context_.now;
+  }
+  const bool is_here = holder == context_.self;
+  if (reading.available().of(lookup.incarnation).stamp == newest &&
+      (is_here ||
+       reading.available_without(*holder).of(lookup.incarnation).stamp >= lookup.lone_commit))
+    return false;
+  const Time waited = context_.now - lookup.lone_since;
+  if (waited >= (is_here ? tuning_.disk_patience : tuning_.slow_after)) lookup.passed_over = holder;
+  lookup.found = {};
+  start_again(lookup, lookup.passed_over ? 0 : waited / 4 + 1);
+  return true;
 }
 
 void Lookups::note_seen(WorkerId subject, Stamp stamp) {

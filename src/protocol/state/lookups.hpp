@@ -31,6 +31,8 @@ class LookupUser {
   virtual void on_bytes(std::uint64_t /*number*/, Bytes /*bytes*/) {}
   // Otherwise the witnesses are not asked, and a result with no `impasse` may yet be out of date.
   [[nodiscard]] virtual bool must_be_sure() const { return true; }
+  // Then a commit whose pages only one slow machine has must not hide the saved one.
+  [[nodiscard]] virtual bool needs_pages() const { return false; }
   virtual void on_found(std::uint64_t number, const Found& found) = 0;
 };
 
@@ -85,17 +87,22 @@ class Lookups {
     unsigned setbacks = 0;  // Machines that did not give what they had said they have.
     Found found = {};
     Round round = {};
+    Stamp lone_commit = {};  // The first that it has met.
+    Time lone_since = 0;
+    std::optional<MachineId> passed_over = {};
   };
 
   [[nodiscard]] bool has_earlier_writer(WorkerId subject, const CopySet& set) const;
   void begin_round(Lookup& lookup);
   void start_again(Lookup& lookup, Time delay = 0);
-  [[nodiscard]] std::optional<MachineId> first_giver(MachineId home, const CopySet& set) const;
+  [[nodiscard]] std::optional<MachineId> first_giver(const Lookup& lookup,
+                                                     const CopySet& set) const;
   void on_answer(Lookup& lookup, MachineId machine, const StateAnswer* answer);
   void take_answer(Lookup& lookup, MachineId machine, const StateAnswer& answer);
   void advance(Lookup& lookup);
   // Nothing while it is too soon to say.
   std::optional<Impasse> judge(Lookup& lookup);
+  bool awaits_lone_commit(Lookup& lookup);
   void note_seen(WorkerId subject, Stamp stamp);
   void finish(Lookup& lookup, Impasse impasse);
 

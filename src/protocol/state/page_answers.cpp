@@ -71,7 +71,8 @@ bool PageAnswers::answer(Session& session, Owed& owed, bool& lacks_room) {
     lacks_room |= !is_settled;
     return is_settled;
   }
-  if (logs_.is_hung() || !store_.pages().may_have(ask.run, ask.range.first)) {
+  const bool is_unable = owed.stretch ? logs_.has_given_out() : logs_.is_hung();
+  if (is_unable || !store_.pages().may_have(ask.run, ask.range.first)) {
     if (!session.has_room(session.small())) {
       lacks_room = true;
       return false;

@@ -125,21 +125,33 @@ void PagePulls::on_reset(MachineId machine) {
   for (auto& [number, get] : gets_) get.is_sent &= get.sources.front() != machine;
 }
 
+void PagePulls::abandon(const Stretch& stretch) {
+  for (auto& [number, get] : gets_) get.is_abandoned |= get.stretch.get() == &stretch;
+}
+
+void PagePulls::withdraw(std::uint64_t number, const Get& get) {
+  if (!get.is_sent) return;
+  withdrawn_.emplace(get.sources.front(), number);
+  sessions_.wake(get.sources.front(), context_.now);
+}
+
 // Sessions report their losses, so an answer is late only over a slow link, or if an overloaded
 // source has dropped the ask.
 void PagePulls::tick() {
+  std::erase_if(gets_, [&](const auto& one) {
+    if (one.second.is_abandoned) withdraw(one.first, one.second);
+    return one.second.is_abandoned;
+  });
   std::vector<std::uint64_t> unanswered;
   std::vector<std::uint64_t> stuck;
   for (const auto& [number, get] : gets_) {
     const MachineId source = get.sources.front();
     if (source == context_.self) {
-      if (logs_.is_hung()) stuck.push_back(number);
+      if (logs_.is_hung() && logs_.has_given_out()) stuck.push_back(number);
     } else if (!placement_.may_answer(source, get.asked_at) ||
                context_.now - get.asked_at > 8 * context_.tuning.state.answer_timeout) {
       unanswered.push_back(number);
-      if (!get.is_sent) continue;
-      withdrawn_.emplace(source, number);
-      sessions_.wake(source, context_.now);
+      withdraw(number, get);
     } else if (!get.is_sent) {
       sessions_.wake(source, context_.now);
     }

@@ -31,6 +31,8 @@ class PagePulls {
   // then the subject's set and homes. Each may give a part. A member with nothing as new as `saved`
   // has an old disk, and shows nothing by what it lacks.
   void get(WorkerId subject, SharedStretch stretch, MachineId hint, Stamp saved, Done done);
+  // Frees it soon, and has its source send no more. `done` may then never be called.
+  void abandon(const Stretch& stretch);
   void tick();
 
   // As in `SessionUser`.
@@ -61,6 +63,7 @@ class PagePulls {
     std::vector<MachineId> sources;  // The first is being asked.
     Fruitless fruitless = {};
     bool is_sent = false;
+    bool is_abandoned = false;
     PageNumber asked_from = 0;
     Time asked_at = 0;
   };
@@ -68,6 +71,7 @@ class PagePulls {
   void add_source(Get& get, MachineId machine) const;
   void add_keepers(Get& get, std::span<const MachineId> members) const;
   void ask(Get get);
+  void withdraw(std::uint64_t number, const Get& get);
   void end_ask(std::uint64_t number, PagesGiven::Sequel sequel, Stamp newest = {});
 
   Context& context_;

@@ -108,6 +108,18 @@ Store::Verdict Publications::put(Resident& resident, std::size_t index, Stamp st
   return verdict;
 }
 
+// A cut that fails no message fails no commit.
+bool Publications::has_failed_for_good(Store::Key key) {
+  const std::optional<LogGate::Failure> failure = gate_.failure(key);
+  if (failure != LogGate::Failure::out_of_reach) return failure.has_value();
+  const Time patience = context_.fleet.settings.delivery_timeout.count();
+  std::erase_if(outages_,
+                [&](const auto& one) { return context_.now - one.second.last > patience; });
+  Outage& outage = outages_.try_emplace(key, Outage{context_.now}).first->second;
+  outage.last = context_.now;
+  return context_.now - outage.first > patience;
+}
+
 // It stays untaken meanwhile. Its pages may never come, so once it has failed it holds up no
 // successor and no move: nobody has been told that it is saved.
 void Publications::hold_head(Resident& resident, std::size_t index, Stamp stamp, VersionKind kind) {
@@ -117,7 +129,8 @@ void Publications::hold_head(Resident& resident, std::size_t index, Stamp stamp,
   const Permit& permit = resident.permit();
   const bool is_in_the_way = resident.mailbox.header->request.load() != permit.request ||
                              stamp.incarnation != permit.incarnation || !permit.hosted;
-  if (!head || (is_in_the_way && (is_early || gate_.failure({resident.id, stamp.incarnation})))) {
+  if (!head ||
+      (is_in_the_way && (is_early || has_failed_for_good({resident.id, stamp.incarnation})))) {
     const WorkerEntry* worker = context_.fleet.worker(resident.id);
     if (head && worker != nullptr && stamp > std::ranges::max(resident.seen.taken)) {
       context_.warn("gave up the last commit of " + worker->name +
@@ -150,9 +163,9 @@ void Publications::take_versions(Resident& resident) {
   const bool is_sound = stamps[newer].incarnation <= resident.permit().incarnation;
   seen.untaken = is_sound && !is_taken() ? stamps[newer] : Stamp{};
   // Others pass over a machine whose scan is long, but that scan will end. So will the gate's wait.
-  seen.awaits_store =
-      seen.untaken.known() && (!store_.is_failing() || store_.is_scanning() ||
-                               gate_.is_busy({resident.id, seen.untaken.incarnation}));
+  seen.awaits_store = seen.untaken.known() &&
+                      (!store_.is_failing() || store_.is_scanning() || store_.is_only_slow() ||
+                       gate_.is_busy({resident.id, seen.untaken.incarnation}));
   MailboxHeader& header = *resident.mailbox.header;
   const bool holds_up = seen.untaken.known() && header.request.load() != resident.permit().request;
   if (holds_up) store_.hurry({resident.id, seen.untaken.incarnation});

@@ -37,10 +37,10 @@ class Publications {
     const Resident* resident = residents_.find(subject);
     return resident != nullptr ? resident->seen.untaken : Stamp{};
   }
-  // The same, unless its pages cannot be had or kept. It must then hide no saved one from readers.
+  // The same, unless its pages are long in coming. It must then hide no saved one from readers.
   [[nodiscard]] Stamp coming(WorkerId subject) const {
     const Stamp stamp = untaken(subject);
-    return gate_.failure({subject, stamp.incarnation}) ? Stamp{} : stamp;
+    return gate_.is_overdue({subject, stamp.incarnation}) ? Stamp{} : stamp;
   }
   // Whether its mailbox may have a version of that incarnation which is neither taken nor given up.
   [[nodiscard]] bool may_have_untaken(WorkerId subject, Incarnation incarnation) const;
@@ -51,6 +51,13 @@ class Publications {
   [[nodiscard]] Stamp last_of(WorkerId subject, Incarnation incarnation) const;
 
  private:
+  // The times at which a head's pages were found to be out of reach.
+  struct Outage {
+    Time first = 0;
+    Time last = 0;
+  };
+
+  bool has_failed_for_good(Store::Key key);
   [[nodiscard]] bool may_be_of_lost_stay(const Resident& resident, Stamp stamp) const;
   void take(Resident& resident, std::size_t index);
   Store::Verdict put(Resident& resident, std::size_t index, Stamp stamp, VersionKind kind,
@@ -65,6 +72,7 @@ class Publications {
   LogGate& gate_;
   Saving& saving_;
   KeeperFeed& claims_;
+  std::map<Store::Key, Outage> outages_;
   std::uint64_t losses_ = 0;
   std::vector<std::byte> scratch_;
 };

@@ -78,7 +78,7 @@ void Saving::review(WorkerId subject) {
   } else if (placement_.home_of(subject) == context_.self) {
     unsaved_.insert(subject);
   }
-  if (term == nullptr || store_.is_ahead_of_record(subject)) return;
+  if (term == nullptr || store_.withholds(subject)) return;
   std::erase_if(term->transfers, [&](const auto& entry) {
     const Store::Version* version = store_.find(subject, entry.first);
     return version == nullptr || version->is_missing();
@@ -114,7 +114,7 @@ void Saving::on_published(Store::Key key) {
 Sightings Saving::available(WorkerId subject) const {
   Sightings all;
   for (const auto& [key, version] : store_.versions_of(subject)) {
-    if (store_.is_available(version)) all.add({version.stamp});
+    if (store_.may_be_available(version)) all.add({version.stamp});
   }
   return all;
 }

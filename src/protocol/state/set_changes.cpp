@@ -48,6 +48,7 @@ void SetChanges::read(Change& change) {
   }
   change.reading = SetReading(record_.current(), change.reading.set());
   change.goals = {};
+  change.passed_over.reset();
   ask(change, Step::reading, change.plan.rehearses ? Purpose::read : Purpose::seal);
   questions_.ask(change.question, context_.self);
   questions_.ask_members(change.question, change.reading);
@@ -63,6 +64,26 @@ void SetChanges::on_read(Change& change, MachineId machine, const StateAnswer* a
     for (const Stock::Version& one : answer->stock.versions.span())
       change.of_others.add({one.stamp});
   }
+  judge_reading(change);
+}
+
+// Only one machine's, since what one lacks may be what another's unsaved rewrite has outlived.
+void SetChanges::leave_lone_commit(Change& change) {
+  for (const Sighting& goal : change.reading.available().span()) {
+    const std::optional<MachineId> holder = change.reading.lone_holder(goal.stamp.incarnation);
+    if (!holder || holder == context_.self) continue;
+    change.passed_over = holder;
+    change.goals = change.reading.available_without(*holder);
+    return;
+  }
+}
+
+void SetChanges::judge_reading(Change& change) {
+  if (change.is_thrifty &&
+      context_.now - change.step_began_at < context_.tuning.state.straggler_timeout &&
+      questions_.awaits_any(change.question,
+                            [&](MachineId one) { return placement_.has_route(one); }))
+    return;
   if (questions_.awaits_any(change.question, [&](MachineId one) { return one == context_.self; }))
     return;
   // The set may have those already, even by a change of this machine's whose outcome it missed.
@@ -77,6 +98,7 @@ void SetChanges::on_read(Change& change, MachineId machine, const StateAnswer* a
   }
   if (change.reading.can_be_copied()) {
     change.goals = change.reading.available();
+    if (change.is_thrifty) leave_lone_commit(change);
     if (change.reading.has_log()) change.plan.members = change.plan.members_for_log;
     copy(change);
   } else if (!questions_.awaits_any(change.question, [](MachineId) { return true; })) {
@@ -123,7 +145,7 @@ void SetChanges::on_copied(Change& change, MachineId machine, const StateAnswer*
   change.ready.push_back({machine, record.machines.find(machine)->admitted});
   // An unsaved version that only this member has would be fetched, yet have no writer to spread it.
   for (const Stock::Version& one : answer->stock.versions.span()) {
-    if (one.is_available && machine != placement_.home_of(subject))
+    if (one.is_available && machine != placement_.home_of(subject) && machine != change.passed_over)
       change.have_goals_risen |= change.goals.add({one.stamp, one.length, machine});
   }
   if (has_outrun_a_member(change))
@@ -214,6 +236,16 @@ void SetChanges::review() {
       end(change, End::superseded);
     } else if (change.step == Step::confirming) {
       if (context_.now > change.give_up_at) end(change, End::undecided);
+    } else if (change.step == Step::copying && change.reading.has_log() && !change.is_thrifty &&
+               !placement_.is_writer(change.plan.subject) &&
+               context_.now - change.step_began_at > context_.tuning.state.slow_after / 2) {
+      change.is_thrifty = true;
+      read(change);
+    } else if (change.step == Step::reading && change.is_thrifty &&
+               change.reading.can_be_copied() &&
+               !questions_.awaits_any(change.question,
+                                      [&](MachineId one) { return one == context_.self; })) {
+      judge_reading(change);
     } else if (change.step != Step::proposing) {
       const Time waited = context_.now - last_progress(change);
       if (context_.now > change.give_up_at ||

@@ -82,6 +82,9 @@ class SetChanges {
     bool have_goals_risen = false;
     bool has_copied_before = false;
     std::vector<AdmittedMachine> ready = {};
+    // Copying a log has been slow, so it reads again, and leaves an unsaved commit to its machine.
+    bool is_thrifty = false;
+    std::optional<MachineId> passed_over = {};
   };
 
   void ask(Change& change, Step step, StateQuestion::Purpose purpose);
@@ -89,6 +92,8 @@ class SetChanges {
   void copy(Change& change);
   void propose(Change& change);
   void on_read(Change& change, MachineId machine, const StateAnswer* answer);
+  void judge_reading(Change& change);
+  void leave_lone_commit(Change& change);
   [[nodiscard]] bool has_outrun_a_member(const Change& change) const;
   void on_copied(Change& change, MachineId machine, const StateAnswer* answer);
   void end_trial(Change& change);

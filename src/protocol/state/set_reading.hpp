@@ -4,6 +4,8 @@
 // otherwise one of them all does, since at most two disks are lost.
 #pragma once
 
+#include <map>
+
 #include "protocol/state/state_wire.hpp"
 
 namespace hearsay {
@@ -16,6 +18,8 @@ class SetReading {
 
   // The machine need not be a member.
   void note(const FleetRecord& record, MachineId machine, const Stock& stock);
+  // For a machine that is passed over. It counts only towards `are_all_open`.
+  void note_standing(const FleetRecord& record, MachineId machine, const Stock& stock);
   // No answer will come. A write-off is the operator's: that the disk is empty.
   void note_silence(const FleetRecord& record, MachineId machine);
 
@@ -42,14 +46,27 @@ class SetReading {
   [[nodiscard]] bool is_outlived(Incarnation incarnation) const;
   [[nodiscard]] const Sightings& known() const { return known_; }
   [[nodiscard]] const Sightings& available() const { return available_; }
+  // The machine that alone has the newest commit of that incarnation, or of all for 0, if a named
+  // member can give all that was saved without it. That commit was never saved, so a reader or a
+  // change may go on as if the machine had not answered.
+  [[nodiscard]] std::optional<MachineId> lone_holder(Incarnation incarnation) const;
+  [[nodiscard]] Sightings available_without(MachineId machine) const;
   // The members that have not told all that their disks hold.
   [[nodiscard]] const std::vector<MachineId>& unheard() const { return unheard_; }
 
  private:
+  struct Told {
+    Sightings held;
+    Sightings heads;
+    Sightings available;
+    bool is_named = false;
+  };
+
   [[nodiscard]] bool can_leave_damage_behind() const;
 
   CopySet set_;
   std::vector<MachineId> unheard_;
+  std::map<MachineId, Told> told_;  // Unless it is scattered, and so has no named member.
   Sightings known_;
   Sightings available_;
   Sightings of_members_;

@@ -133,7 +133,7 @@ bool SetUpkeep::has_surplus(const RecordedWorker& worker) const {
 bool SetUpkeep::is_handing_over(WorkerId subject) const {
   if (!saving_.is_left_behind(subject)) return false;
   const auto found = cares_.find(subject);
-  if (found == cares_.end()) return true;
+  if (found == cares_.end() || store_.is_only_slow()) return true;
   const Care& care = found->second;
   const Impasse impasse = care.impasse ? care.impasse : care.hindrance;
   return !impasse || impasse.obstacle == StateObstacle::too_few_witnesses ||

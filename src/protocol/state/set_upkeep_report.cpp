@@ -18,8 +18,7 @@ bool SetUpkeep::is_sound(const RecordedWorker& worker) const {
 bool SetUpkeep::has_only_in_mailbox(const Resident& resident) const {
   const Stamp untaken = resident.seen.untaken;
   const Store::Key key{resident.id, untaken.incarnation};
-  return untaken.known() && (resident.permit().phase != Phase::running || gate_.failure(key) ||
-                             gate_.is_held_since(key, context_.now - tuning_.slow_after));
+  return untaken.known() && (resident.permit().phase != Phase::running || gate_.is_overdue(key));
 }
 
 // A retired witness is still waited for, until the others have stored that it is none. Only the

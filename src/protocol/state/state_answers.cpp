@@ -38,7 +38,7 @@ Stock StateAnswers::stock(const StateQuestion& question) const {
                        .is_available = store_.is_available(version),
                        .is_head = version.kind().is_head,
                        .lacks_pages = version.lacks_pages && version.is_missing(),
-                       .outlives_earlier = version.head && version.head->outlives_earlier});
+                       .outlives_earlier = store_.has_rewritten(key)});
   }
   return all;
 }

@@ -184,11 +184,12 @@ void Store::unlist(Key key) {
 void Store::drop(Key key, Grounds grounds) {
   const RecordedWorker* worker = record_.current().workers.find(key.first);
   const CopySet set = worker != nullptr ? worker->set : CopySet();
-  HEARSAY_ASSERT(grounds != Grounds::not_a_member ||
-                 (set.size != 0 && !record_.current().includes(set, context_.self)));
+  const bool is_outside = grounds == Grounds::not_a_member || grounds == Grounds::foreign;
+  HEARSAY_ASSERT(!is_outside || (set.size != 0 && !record_.current().includes(set, context_.self)));
   // The rest leave no synced successor here.
   if (grounds != Grounds::outlived && grounds != Grounds::unsaved)
-    marks_.doubt(key.first, grounds == Grounds::not_a_member ? set.term : 0);
+    marks_.doubt(key.first, is_outside ? set.term : 0);
+  if (grounds == Grounds::foreign) erasing_.insert(key.first);
   // The next scan would find the others again.
   is_blanking_due_ |= (grounds != Grounds::outlived && grounds != Grounds::damaged) ||
                       versions_.at(key).written_head != nullptr;

@@ -17,6 +17,7 @@
 #include "protocol/common/context.hpp"
 #include "protocol/record/record_service.hpp"
 #include "protocol/state/copy_job.hpp"
+#include "protocol/state/copy_judge.hpp"
 #include "protocol/state/disk_watch.hpp"
 #include "protocol/state/log_pages.hpp"
 #include "protocol/state/marks.hpp"
@@ -79,6 +80,7 @@ class Store {
     unsaved,       // It cannot be read, and all that its sealed set had saved is synced here.
     damaged,       // Its checksum is wrong, its file is gone, or a page of it cannot be got again.
     not_a_member,  // The record names a set without this machine, which has promised no later one.
+    foreign,       // The same, and it could pass for newer than what that set has.
     retired,       // Its very owner is.
     overtaken,     // It is from a stay that a recovery lost, and its worker has saved since.
     discarded,     // No worker has its id, and an operator has said that none will.
@@ -131,7 +133,9 @@ class Store {
   void give_up_unread();
   // Call after each change of the record, or of the fleet in force.
   void follow_owners(const RecordNews& news);
-  // Part of that. Call it also after a change of the fleet's level.
+  // Part of that: sets one worker's copies aside, or claims them again.
+  void follow_owner(WorkerId subject);
+  // Likewise. Call it also after a change of the fleet's level.
   void follow_history(const RecordNews& news);
   // The agent is about to stop.
   void begin_closing() { is_closing_ = true; }
@@ -148,9 +152,16 @@ class Store {
   [[nodiscard]] bool knows_owner(WorkerId subject, EntryNumber term, Owner owner) const {
     return owner == owner_of_id(subject) && knows_owner(subject, term);
   }
-  // Whether the scan found a copy from a stay that the record lacks. Until that is vetted, this
-  // machine neither answers for the subject nor passes its versions on.
-  [[nodiscard]] bool is_ahead_of_record(WorkerId subject) const;
+  // Of what is synced of a listed version.
+  [[nodiscard]] CopyVerdict verdict_on(Key key) const;
+  // Whether the scan found a copy that `is_withheld`. This machine then neither answers for the
+  // subject nor passes its versions on. It never says that it has none: its record may lag.
+  [[nodiscard]] bool withholds(WorkerId subject) const;
+  // Whether a scan could still find a copy that was freed as `foreign`. Until then this machine
+  // must join no set of that worker, or a power loss would make the copy count.
+  [[nodiscard]] bool is_erasing_foreign(WorkerId subject) const {
+    return erasing_.contains(subject);
+  }
   // The newest of all if `incarnation` is 0. Null if there is none.
   [[nodiscard]] const Version* find(WorkerId subject, Incarnation incarnation) const;
   [[nodiscard]] const std::map<Key, Version>& versions() const { return versions_; }
@@ -172,6 +183,13 @@ class Store {
     return (version.cached || (version.is_synced() && !is_stuck())) &&
            !(version.head && disk_.is_stuck(DiskWatch::Queue::logs));
   }
+  // The same, or soon: that it cannot be had just now does not mean that there is none.
+  [[nodiscard]] bool may_be_available(const Version& version) const {
+    return is_available(version) || (!version.is_missing() && !disk_.has_given_out());
+  }
+  // Whether that head's rewrite drops earlier incarnations' versions. One that was never saved does
+  // not, if the newest went on from those instead.
+  [[nodiscard]] bool has_rewritten(Key key) const;
   // Whether the bytes of that version are here, or are not needed.
   [[nodiscard]] bool has(WorkerId subject, Stamp stamp) const;
   // Whether some version of the subject is known to exist, and cannot be had here.
@@ -193,15 +211,20 @@ class Store {
     return has_failed_ || disk_.is_hung() ||
            (!is_open_ && context_.now - closed_at_ > tuning_.disk_timeout / 2);
   }
+  // Whether it `is_failing` for no more than a long sync, or just was.
+  [[nodiscard]] bool is_only_slow() const { return is_open_ && !has_failed_ && disk_.is_slow(); }
   [[nodiscard]] bool is_closing() const { return is_closing_; }
   // Whether this machine should be in any set.
   [[nodiscard]] bool takes_copies() const { return !is_failing() && !is_closing_; }
   [[nodiscard]] bool is_stuck() const { return disk_.is_stuck(DiskWatch::Queue::copies); }
   [[nodiscard]] bool is_all_synced() const {
-    return unsynced_.empty() && job_ != Job::write && !is_blanking_due_;
+    return unsynced_.empty() && job_ != Job::write && !has_blanks_to_write();
   }
-  // Whether a scan could still find a copy that was freed.
-  [[nodiscard]] bool is_blanking() const { return is_blanking_due_ || does_write_blank_; }
+  // Whether a scan could still find a copy that was freed. That ends however busy the disk is, and
+  // even if it is full.
+  [[nodiscard]] bool is_blanking() const {
+    return is_blanking_due_ || (sweep_ && sweep_->is_awaited);
+  }
   // Rises whenever a version that a mailbox may still have turns out to be gone.
   [[nodiscard]] std::uint64_t losses() const { return losses_; }
   [[nodiscard]] std::uint64_t jobs_done() const { return jobs_done_; }
@@ -234,8 +257,15 @@ class Store {
  private:
   using Copy = CopyScan::Copy;
   enum class Job : std::uint8_t { none, open, scan, read, write };
+  // One pass over the file, which spoils the versions that are left in free blocks.
+  struct Sweep {
+    bool is_awaited = false;
+    std::size_t next = 0;
+    bool is_over = false;
+  };
 
   static constexpr std::size_t kScanBlocks = 32;
+  static constexpr std::size_t kBlanksAtOnce = 8;
 
   static Key key_of(const CopyLabel& label) { return {label.subject, label.stamp.incarnation}; }
   [[nodiscard]] std::size_t index_bytes() const;
@@ -262,7 +292,7 @@ class Store {
   [[nodiscard]] bool has_read_enough_to_take_over() const;
   void read_to_take_over();
   void write_taken_over();
-  void follow_owner(WorkerId subject);
+  [[nodiscard]] CopyVerdict judge(const CopyLabel& label, bool was_scanned) const;
   void follow_lingering();
   [[nodiscard]] std::vector<Key> unclaimed_keys() const;
   // These two take a copy whose blocks are not marked as used. A worker's newest is claimed first.
@@ -283,6 +313,10 @@ class Store {
   void begin_read();
   void begin_write();
   void add_to_group(CopyLabel label, SharedHead head, Bytes state);
+  void add_versions();
+  [[nodiscard]] bool has_blanks_to_write() const {
+    return is_blanking_due_ || is_tidying_due_ || sweep_;
+  }
   void add_blanks();
   void end_scan(const BlockList& unread);
   void adopt_scanned(std::vector<Copy> copies);
@@ -299,14 +333,15 @@ class Store {
   LogPages pages_{context_.tuning.logs.file_pages};
   std::map<Key, Version> versions_;
   std::set<Key> lacking_pages_;
-  std::multimap<Owner, Copy> unclaimed_;  // Their owners have no id, or they `could_bury`.
+  std::multimap<Owner, Copy> unclaimed_;  // Their owners have no id, or they are `aside`.
   std::set<Key> misnamed_;
   std::set<Key> to_take_over_;  // To be read, and then written with the next group.
   std::vector<std::pair<CopyLabel, std::vector<std::byte>>> read_to_take_over_;
   Level level_ = 0;               // By which `misnamed_` was last made.
   std::set<WorkerId> lingering_;  // Ids without a worker, whose versions await the disk.
-  std::deque<Key> unsynced_;      // In the order in which they are to be written.
-  std::deque<Key> wanted_;        // To be read.
+  std::set<WorkerId> erasing_;
+  std::deque<Key> unsynced_;  // In the order in which they are to be written.
+  std::deque<Key> wanted_;    // To be read.
   std::deque<Key> evictable_;
   Key last_read_;  // Not evictable, or it could go before its reader comes back for it.
   std::vector<Key> changed_;
@@ -329,7 +364,10 @@ class Store {
   std::vector<bool> is_used_;         // By block.
   std::vector<bool> begins_version_;  // By block, even a free one: a scan would find it.
   bool is_blanking_due_ = false;      // Of those that are free.
-  bool does_write_blank_ = false;     // That under way: by zeros, or by taking their blocks.
+  bool is_tidying_due_ = false;       // The same, where nothing waits for it.
+  std::optional<Sweep> sweep_;        // Until its last write has ended.
+  bool blanks_alone_ = false;         // In the last write.
+  bool may_blank_alone_ = true;
   std::optional<CopyScan> scan_;
   std::deque<std::uint32_t> unread_;  // What the scan has yet to read, after an error.
   BlockList frozen_;                  // Those, and the pieces that they might make whole.

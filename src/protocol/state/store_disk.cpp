@@ -40,7 +40,7 @@ void Store::release(Version& version) {
   if (!is_shared) inventory().first_blocks.remove(bit);
   inventory().label_sum.fetch_sub(version.written.hash());
   // Where blocks share a bit, the next scan could take what is left here for a kept version.
-  is_blanking_due_ |= is_used_.size() > Inventory::kBlocks;
+  is_tidying_due_ |= is_used_.size() > Inventory::kBlocks;
   misnamed_.erase(key_of(version.written));
   version.written = {};
   version.written_head = nullptr;
@@ -117,7 +117,7 @@ void Store::serve() {
     return;
   }
   const bool rereads = context_.now >= reread_at_;
-  const bool wants_write = may_try && (!unsynced_.empty() || has_failed_ || is_blanking_due_ ||
+  const bool wants_write = may_try && (!unsynced_.empty() || has_failed_ || has_blanks_to_write() ||
                                        has_read_enough_to_take_over());
   const bool wants_read = !wanted_.empty() || rereads || !to_take_over_.empty();
   if (wants_write && (!wants_read || !last_job_wrote_)) return begin_write();
@@ -159,7 +159,6 @@ void Store::on_job_done(const CopyJobEnd& end) {
     }
     end_scan(end.unread);
   }
-  does_write_blank_ = false;
   job_blocks_.clear();
   job_bytes_.clear();
   job_bytes_.trim(4 * kCopyBlockBytes);
@@ -174,7 +173,7 @@ void Store::add_to_group(CopyLabel label, SharedHead head, Bytes state) {
   begins_version_[group_.back().blocks.front()] = true;
 }
 
-void Store::begin_write() {
+void Store::add_versions() {
   write_taken_over();
   for (; !unsynced_.empty() && job_bytes_.size() <= context_.plan.store_bytes / 8;
        unsynced_.pop_front()) {
@@ -185,26 +184,35 @@ void Store::begin_write() {
   }
   // A full disk takes an empty group, so only what it refused can show that it works again.
   if (has_failed_ && group_.empty()) blanks_ = allocate(failed_blocks_);
+}
+
+// Files of logs go only after a blanking, so that must not wait for room that they would give.
+void Store::begin_write() {
+  blanks_alone_ = has_failed_ && is_blanking() && may_blank_alone_;
+  if (!blanks_alone_) add_versions();
   // A change of length makes the sync dearer, so it waits until it halves the file.
   std::size_t length = is_used_.size();
   while (length != 0 && !is_used_[length - 1]) --length;
   if (has_failed_ || 2 * length + kScanBlocks < is_used_.size()) resize(length);
-  does_write_blank_ = is_blanking_due_;
   add_blanks();
   begin(Job::write);
 }
 
-// Spoils the versions that are left in free blocks, a few with each group.
+// A few with each group.
 void Store::add_blanks() {
-  std::size_t next = 0;
-  for (std::size_t count = 0; is_blanking_due_ && next < is_used_.size() && count < 8; ++next) {
+  if (!sweep_ && has_blanks_to_write()) {
+    sweep_ = {.is_awaited = std::exchange(is_blanking_due_, false)};
+    is_tidying_due_ = false;
+  }
+  std::size_t next = sweep_ ? sweep_->next : is_used_.size();
+  for (std::size_t count = 0; next < is_used_.size() && count < kBlanksAtOnce; ++next) {
     if (is_used_[next] || !begins_version_[next]) continue;
     is_used_[next] = true;
     blanks_.push_back(static_cast<std::uint32_t>(next));
     job_blocks_.push_back(blanks_.back());
     ++count;
   }
-  if (next == is_used_.size()) is_blanking_due_ = false;
+  if (sweep_) sweep_ = {sweep_->is_awaited, next, next >= is_used_.size()};
   const std::size_t bytes = blanks_.size() * kCopyBlockBytes;
   if (bytes != 0) std::memset(job_bytes_.prepare(bytes), 0, bytes);
   job_bytes_.commit(bytes);
@@ -214,7 +222,9 @@ void Store::end_write() {
   ++context_.metrics.copy_syncs;
   context_.metrics.copy_sync_microseconds +=
       static_cast<std::uint64_t>((context_.now - job_began_at_) / kMicrosecond);
-  if (std::exchange(has_failed_, false))
+  if (sweep_ && sweep_->is_over) sweep_.reset();
+  may_blank_alone_ = true;
+  if (!blanks_alone_ && std::exchange(has_failed_, false))
     context_.host.log(LogLevel::info, "the disk takes published state again");
   for (const std::uint32_t block : blanks_) begins_version_[block] = false;
   mark(std::exchange(blanks_, {}), false);
@@ -230,6 +240,7 @@ void Store::end_write() {
     if (version->is_pending() && std::ranges::count(unsynced_, key) == 0) unsynced_.push_back(key);
     adopt(std::move(copy));
   }
+  if (!is_blanking()) erasing_.clear();
   follow_lingering();
 }
 
@@ -295,7 +306,11 @@ void Store::on_failure(const CopyJobEnd& end) {
   }
   retry_at_ = context_.now + tuning_.disk_retry_gap;
   if (!group_.empty()) failed_blocks_ = group_.front().blocks.size();
-  is_blanking_due_ |= does_write_blank_ || !blanks_.empty();
+  if (last_job_wrote_) {
+    may_blank_alone_ = !blanks_alone_;
+    is_blanking_due_ = is_blanking();
+    is_tidying_due_ |= std::exchange(sweep_, std::nullopt).has_value();
+  }
   // Any block that was to be written may still begin what it did.
   if (last_job_wrote_) {
     for (const std::uint32_t block : job_blocks_) begins_version_[block] = true;

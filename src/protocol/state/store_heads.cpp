@@ -24,6 +24,17 @@ void Store::review_pages(Key key) {
   changed_.push_back(key);
 }
 
+bool Store::has_rewritten(Key key) const {
+  const SharedHead& head = versions_.at(key).head;
+  if (!head || !head->outlives_earlier) return false;
+  const auto is_of_no_log = [&](const auto& one) { return one.first > key && !one.second.head; };
+  if (std::ranges::any_of(versions_of(key.first), is_of_no_log)) return true;
+  // What goes on from a rewrite begins with its run, or has only its own if that was empty.
+  const std::vector<NamedPages>& newest = find(key.first, 0)->head->runs;
+  return head->runs.empty() ? newest.size() <= 1
+                            : !newest.empty() && newest.front().run == head->runs.front().run;
+}
+
 void Store::follow_lost_pages() {
   for (auto next = versions_.begin(); next != versions_.end();) review_pages((next++)->first);
 }

@@ -49,16 +49,6 @@ bool Store::could_bury(const CopyLabel& label) const {
          consensus::could_outrank_a_save(label.stamp.incarnation, *worker);
 }
 
-bool Store::is_ahead_of_record(WorkerId subject) const {
-  const Version* newest = find(subject, 0);
-  if (newest == nullptr || newest->stored_at != kLongAgo || !newest->written.is_of_later_stay() ||
-      record_.provenance() == Provenance::word)
-    return false;
-  const RecordedWorker* worker = record_.current().workers.find(subject);
-  return worker != nullptr && !worker->retired &&
-         consensus::is_beyond(newest->written.stamp.incarnation, *worker);
-}
-
 void Store::follow_history(const RecordNews& news) {
   if (std::exchange(level_, context_.level) != context_.level || news.is_all_new) {
     misnamed_.clear();

@@ -1,6 +1,7 @@
 // Which worker each copy belongs to. A recovery can give an id to another name, and a name another
 // id, while a disk that has its copies is away. So a copy goes by its owner, and is in the index
 // only under the id that this owner has now. One whose owner has no id is kept, unclaimed.
+#include "ipc/incarnation.hpp"
 #include "protocol/state/owners.hpp"
 #include "protocol/state/store.hpp"
 
@@ -13,7 +14,41 @@ Owner Store::owner_of_id(WorkerId subject) const {
 bool Store::knows_owner(WorkerId subject, EntryNumber term) const {
   const EntryNumber entry = record_.current().entry;
   return owner_of_id(subject) != kAnyOwner && (term <= entry || !record_.has_regressed()) &&
-         (term == 0 || term / kLineageSpan == entry / kLineageSpan) && !is_ahead_of_record(subject);
+         (term == 0 || term / kLineageSpan == entry / kLineageSpan) && !withholds(subject);
+}
+
+CopyVerdict Store::judge(const CopyLabel& label, bool was_scanned) const {
+  const FleetRecord& record = record_.current();
+  const RecordedWorker* worker = record.workers.find(label.subject);
+  // Only this life draws from these, so no clocks are compared.
+  const Tenure tenure = context_.view.header->tenure.live();
+  const std::uint64_t serial = serial_of(label.stamp.incarnation);
+  // A seal of a later term leaves a mark too, but only a promise makes one whole.
+  const SetMark mark = marks_.of(label.subject);
+  const bool is_beyond =
+      worker != nullptr && marks_.is_promised_beyond(label.subject, worker->set.term);
+  return judge_copy(
+      record, context_.self, label.subject,
+      {.incarnation = label.stamp.incarnation,
+       .could_bury = could_bury(label),
+       .is_unproven =
+           was_scanned && label.is_of_later_stay() && record_.provenance() != Provenance::word,
+       .is_of_this_life = tenure.identity.epoch <= serial && serial < tenure.range.end,
+       .is_promised = is_beyond && (mark.is_promised != 0 || mark.is_whole != 0),
+       .knows_of_later_set = is_beyond});
+}
+
+CopyVerdict Store::verdict_on(Key key) const {
+  const Version& version = versions_.at(key);
+  CopyLabel label = version.written;
+  label.subject = key.first;
+  return judge(label, version.stored_at == kLongAgo);
+}
+
+bool Store::withholds(WorkerId subject) const {
+  return std::ranges::any_of(versions_of(subject), [&](const auto& one) {
+    return one.second.stored_at == kLongAgo && is_withheld(verdict_on(one.first));
+  });
 }
 
 bool Store::belongs_to(Owner owner, WorkerId subject) const {
@@ -69,7 +104,7 @@ void Store::drop_unclaimed() {
 
 void Store::claim(Copy copy) {
   const CopyLabel& label = copy.label;
-  if (could_bury(label)) return set_aside(std::move(copy));
+  if (judge(label, true) == CopyVerdict::aside) return set_aside(std::move(copy));
   const Version* held = find(label.subject, label.stamp.incarnation);
   if (held != nullptr && held->written.stamp >= label.stamp) {
     is_blanking_due_ |= held->written.history != label.history;
@@ -100,7 +135,7 @@ void Store::follow_owner(WorkerId subject) {
     const Version& version = versions_.at(key);
     const bool is_own = belongs_to(version.owner, subject);
     // A pending version is about to replace the copy, in this history.
-    if (is_own && (version.is_pending() || !could_bury(version.written))) continue;
+    if (is_own && (version.is_pending() || verdict_on(key) != CopyVerdict::aside)) continue;
     Copy copy{version.written, version.blocks, version.written_head};
     if (!is_own && has_column_outlived(copy.label, true)) {
       drop(key, Grounds::retired);

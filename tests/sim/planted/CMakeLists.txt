@@ -249,10 +249,10 @@ hearsay_expect_test_fails(lost_commit_stays_taken lost_commit_stays_taken *Commi
 hearsay_expect_test_fails(damage_is_never_outlived damage_is_never_outlived *WrittenAfresh*
   "never saved")
 hearsay_expect_test_fails(holes_count holes_count *TrustsNoHoles "before its pages are synced")
-hearsay_expect_test_fails(refused_ring_is_awaited refused_ring_is_awaited *HidesNoSavedOne
-  "cannot be read")
+hearsay_expect_test_fails(refused_ring_is_awaited refused_ring_is_awaited *HoldsUpNoSuccessor
+  "never opens")
 hearsay_expect_test_fails(hung_disk_is_awaited hung_disk_is_awaited *HoldsUpNoRead* "cannot be read")
-hearsay_expect_test_fails(gone_source_is_awaited gone_source_is_awaited *OnlyMachineHasGone
+hearsay_expect_test_fails(gone_source_is_awaited gone_source_is_awaited *OnlyMachinesHaveGone
   "never ends")
 foreach(bug gate_borrows_nothing desks_pull_nothing_ahead messages_fill_the_window
     queued_asks_time_out queues_are_ignored delay_is_always_own)

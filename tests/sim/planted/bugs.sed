@@ -187,7 +187,7 @@ s/if \(store_\.has\(subject, goal\.stamp\)\)/if (PLANTED("no_new_copies")) retur
 s/heir != nullptr &&/& !PLANTED("namesake_inherits") \&\&/
 
 # in protocol/state/dropping.cpp
-s/if \(worker == nullptr \|\| !is_needless/if (PLANTED("members_drop") \&\& context_.now - stored_at > kSecond) { store_.drop(key, Store::Grounds::retired); continue; }\n  &/
+s/const CopyVerdict verdict = store_\.verdict_on/if (PLANTED("members_drop") \&\& context_.now - stored_at > kSecond) { store_.drop(key, Store::Grounds::retired); continue; }\n  &/
 
 # in protocol/state/receipts.cpp
 s/store_\.marks\(\)\.(is_open|vouch)\((offer\.)?subject, (offer\.)?term\)/(& || PLANTED("seal_ignored"))/

@@ -58,6 +58,7 @@ CopyJobEnd CopyFile::perform(const CopyJob& job, bool is_full, bool do_syncs_fai
   if (job.kind == CopyJob::Kind::write) {
     if (job.file_blocks < synced_.size()) synced_.resize(job.file_blocks);
     dirty_.erase(dirty_.lower_bound(job.file_blocks), dirty_.end());
+    if (job.file_blocks > room_blocks) return {fail(Errc::io, "the disk is full")};
     if (is_full && !job.blocks.empty()) {
       write_without_sync(job);
       return {fail(Errc::io, "the disk is full")};

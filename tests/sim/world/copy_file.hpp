@@ -33,6 +33,7 @@ class CopyFile {
 
   int unreadable = 0;                  // While not 0, every read fails, and nothing is harmed.
   std::set<std::uint32_t> bad_blocks;  // Reads of each fail until it is written.
+  std::size_t room_blocks = SIZE_MAX;  // A write past these finds the disk full.
 
  private:
   void put(const CopyJob& job, std::size_t index);
