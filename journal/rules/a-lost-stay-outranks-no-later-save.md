@@ -30,7 +30,7 @@ The first version looked only at disks with no record at all. But damage further
 
 It leaves these cases:
 
-- A file `copies` is put back alone beside a later founding's record. That looks just like a record that lagged, and freeing such copies [deleted real saves](../bugs/fixed/vetting-deletes-whole-copies.md). The agent asks, unless [the record has that stay](../bugs/stay-made-twice-buries-saves.md).
+- A file `copies` is put back alone beside a later founding's record. That looks just like a record that lagged, and freeing such copies [deleted real saves](../bugs/fixed/vetting-deletes-whole-copies.md). The agent asks, unless [the record has that stay](../bugs/fixed/stay-made-twice-buries-saves.md).
 - A machine that had joined comes back with a record that is cut short of a move, to a fleet that was founded again and then recovered. It is handed the new record before it starts, so its copy counts as the latest unless the worker has saved since that recovery. That was read, not seen.
 
 ## Options that lost

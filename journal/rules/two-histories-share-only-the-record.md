@@ -2,7 +2,7 @@
 
 ## The problem
 
-Stamps rank by moves. If most witnesses' disks are rolled back, the record branches, and each branch can use one count of moves for a stay of its own. A copy from the one then [passes for newer than a save on the other](../bugs/stay-made-twice-buries-saves.md). Two recoveries from one backup are such branches too. Agents noticed some of them, logged that, and went on answering each other's fetches.
+Stamps rank by moves. If most witnesses' disks are rolled back, the record branches, and each branch can use one count of moves for a stay of its own. A copy from the one then [passes for newer than a save on the other](../bugs/fixed/stay-made-twice-buries-saves.md). Two recoveries from one backup are such branches too. Agents noticed some of them, logged that, and went on answering each other's fetches.
 
 ## The rule
 

@@ -21,4 +21,4 @@ It no longer guesses. If that worker has saved in this lineage, the agent stops 
 
 Two tests demanded the guess, for a fleet whose records are all rolled back at once: `RecordsThatHaveAllLostAMoveDeleteNoSaveFromAfterIt` and `InARecoveredFleetKeepsASaveFromAMoveThatEveryRecordLoses`. They now demand that just the disks that have the version ask, that nobody denies the version meanwhile, and the same sure answer afterwards.
 
-[A stay that the record has by then](../stay-made-twice-buries-saves.md) raises no doubt.
+[A stay that the record has by then](stay-made-twice-buries-saves.md) raises no doubt.
