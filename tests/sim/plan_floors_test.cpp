@@ -103,6 +103,21 @@ TEST(PlanFloors, ArePaidInSharedMemoryThatHadNone) {
   }
 }
 
+// Only then does the last release allow them its slack, and one window for all spills.
+TEST(LeanMailboxes, HaveOneDeskUntilTheFleetCannotGoBack) {
+  Rig rig(fleet_of(1, 40));
+  Computer& computer = rig.computers[0];
+  ASSERT_TRUE(rig.boot());
+  rig.run_for(kSecond);
+  // With no record yet, it could not know the fleet's level.
+  EXPECT_EQ(computer.view()->header->geometry.state.desks, 1);
+  for (auto& worker : rig.workers) worker.reset();
+  computer.power_off();
+  computer.power_on();
+  ASSERT_TRUE(computer.start_agent());
+  EXPECT_EQ(computer.view()->header->geometry.state.desks, kLeastDesks);
+}
+
 TEST(LeastBounds, AreEnoughBesideTheFilesOtherBound) {
   for (const auto& [machines, each] : {std::pair(24, 27), {3, 8}, {500, 16}, {65, 128}}) {
     const Fleet fleet = fleet_of(machines, each, {.agent_memory = 4096 * kMiB});
@@ -113,6 +128,33 @@ TEST(LeastBounds, AreEnoughBesideTheFilesOtherBound) {
           Settings{.worker_memory = least.worker, .agent_memory = least.agent}})
       EXPECT_TRUE(check_side_tracks(fleet_of(machines, each, lowered), 0, each)) << machines;
   }
+}
+
+class FullOfLogs : public AskingAboutJoiners {
+ protected:
+  static constexpr WorkerId kEach = 29;
+
+  FullOfLogs() : AskingAboutJoiners(true, fleet_of(3, kEach)) {}
+
+  bool gets_ring(WorkerId worker) {
+    std::optional<LogAccess> room;
+    rig.run_until([&] { return (room = visit_log_room(rig.computers[0])).has_value(); }, kSecond);
+    const Incarnation own = rig.endpoint(worker).incarnation();
+    return rig.run_until([&] { return claim_ring(room.value(), worker, own).has_value(); },
+                         kSecond / 2);
+  }
+};
+
+TEST_F(FullOfLogs, RefusesAJoinerTheRoomOfAWriterThatRestarts) {
+  WorkerId writers = 0;
+  while (writers < kEach && gets_ring(3 * writers)) ++writers;
+  ASSERT_TRUE(writers > 1 && writers < kEach) << writers;
+  crash(3 * writers);
+  close(0);
+  rig.run_for(kSecond);
+  EXPECT_THROW(enrol("joiner", 0), std::runtime_error);
+  open(0, 0);
+  EXPECT_TRUE(gets_ring(0));
 }
 
 }  // namespace
