@@ -89,8 +89,7 @@ bool Bases::keep(const BaseRef& base, std::size_t most, std::size_t most_spare) 
     kept->bytes = Reference::bytes_for(row.blocks()) +
                   sizeof(Highs) * row.blocks_with_other_highs(kept[-1].base->row());
   }
-  most = std::min(most, most_kept_);
-  const std::size_t count = count_that_fit(most + std::min(most_spare, kSpareTimes * most));
+  const std::size_t count = count_that_fit(std::min(most, most_kept_) + most_spare);
   if (count < kept_.size()) dropped_ = kept_[count].base->rank;
   kept_.resize(count);
   return true;

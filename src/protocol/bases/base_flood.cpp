@@ -48,7 +48,11 @@ void BaseFlood::hand_round(const BaseRef& base, bool is_own) {
   const MemoryPlan& plan = context_.plan;
   const std::size_t bytes =
       Reference::bytes_for(std::max(blocks_for(context_.columns), base->blocks()));
-  const std::size_t spare = plan.spare_base_bytes / std::max<std::size_t>(bytes, 1);
+  // What was sent before any credit was heard can wait for longer than the usual number lasts.
+  const std::size_t times = Bases::kSpareTimes * (context_.turn.is_behind(context_.now) ? 3 : 1);
+  const std::size_t spare =
+      std::min(plan.spare_base_bytes / std::max<std::size_t>(bytes, 1),
+               times * std::min(plan.comforts.bases, context_.tuning.bases.kept));
   if (!context_.bases.keep(base, plan.comforts.bases, spare) || !context_.ready()) return;
   // A new link's first base is absolute, and says nothing of what the others carry.
   std::optional<std::size_t> least;
