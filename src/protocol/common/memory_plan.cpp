@@ -94,17 +94,17 @@ void pay_floors(const Census& census, Costs& costs, std::size_t columns) {
   const Settings& bounds = census.settings;
   const Geometry geometry = least_geometry(costs.sizing(), columns);
   Costs least = costs;
-  least.keep_desks(kLeastDesks);
-  if (!least.fits(geometry, columns)) {
-    least.keep_desks(1);
-    costs.keep_desks(1);
-  }
-  least.allow_rows_of(most_columns(least, columns));
+  const auto fits_with = [&](std::size_t desks) {
+    least.keep_desks(desks);
+    least.allow_rows_of(most_columns(least, columns));
+    return least.fits(geometry, columns);
+  };
+  if (!fits_with(kLeastDesks)) costs.keep_desks(1);
+  const bool fits = least.fits(geometry, columns) || fits_with(1);
   const auto left_in_worker = [&](const Geometry& with) {
     return std::min(kWorkerLogBytes, room_under(bounds.worker_memory, least.worker(with, columns)));
   };
-  SetAside floors{.has_log =
-                      least.fits(geometry, columns) && left_in_worker(geometry) == kWorkerLogBytes};
+  SetAside floors{.has_log = fits && left_in_worker(geometry) == kWorkerLogBytes};
   // Where messages are small, the least send buffer holds hardly any.
   Geometry usable = geometry;
   usable.send_blocks = std::max(usable.send_blocks, kFewBlocks);
