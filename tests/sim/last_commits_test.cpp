@@ -111,6 +111,31 @@ TEST_F(SlowSyncs, OfOverASecondLetABusyDisksCommitBeSaved) {
   EXPECT_TRUE(is_copied_within(0, kMillisecond));
 }
 
+TEST_F(SlowSyncs, OfBusyLogsMakeNoReadOfAQuietOneCrawl) {
+  LogWriter quiet = std::move(writers.extract(0).mapped());
+  constexpr std::size_t kRecords = 40;
+  const std::string text = text_of(1, 100 * kPageBytes);
+  for (std::size_t record = 0; record < kRecords; ++record)
+    ASSERT_TRUE(
+        rig.run_until([&] { return quiet.try_append(as_bytes(text)).has_value(); }, kSecond));
+  commit_a_record(quiet);
+  ASSERT_TRUE(is_copied_within(0, 20 * kSecond));
+  files(0).sync_takes = 200 * kMillisecond;
+  for (const std::size_t machine : {0, 1}) {
+    ASSERT_TRUE(opens_reader(machine));
+    Result<std::optional<Bytes>> record;
+    const auto has_ended = [&] {
+      while ((record = reader->try_next(rig.timeline.now())) && *record) continue;
+      return record.has_value();
+    };
+    for (int turn = 0; turn < 24; ++turn) {
+      commit_all();
+      if (rig.run_until(has_ended, 250 * kMillisecond)) break;
+    }
+    EXPECT_TRUE(record) << "on m" << machine;
+  }
+}
+
 class SlowDiskOfMany : public Saved {
  protected:
   static constexpr WorkerId kWorkers = 24;

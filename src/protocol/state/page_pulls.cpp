@@ -34,9 +34,18 @@ void PagePulls::get(WorkerId subject, SharedStretch stretch, MachineId hint, Sta
   add_source(get, hint);
   add_keepers(get, placement_.set_of(subject).members());
   add_source(get, context_.self);
-  if (logs_.is_hung())
-    std::ranges::stable_partition(get.sources, [&](MachineId one) { return one != context_.self; });
+  std::ranges::stable_partition(get.sources, [&](MachineId one) {
+    return !slow_until_.contains(one) && !(one == context_.self && logs_.is_hung());
+  });
   ask(std::move(get));
+}
+
+// A read waits for a whole job of syncs, so a busy disk is asked last for a while.
+void PagePulls::note_answer(const Get& get) {
+  constexpr Time kAskedLastFor = 30 * kSecond;
+  if (context_.now - std::max(get.asked_at, context_.awake_since) >
+      context_.tuning.state.straggler_timeout)
+    slow_until_[get.sources.front()] = context_.now + kAskedLastFor;
 }
 
 // This disk is always among the sources, so no get ends in the call that began it.
@@ -50,7 +59,9 @@ void PagePulls::ask(Get get) {
   gets_.emplace(number, std::move(get));
   if (source == context_.self) {
     return logs_.read(stretch, [=, this](const Result<>& outcome) {
-      if (gets_.contains(number)) end_ask(number, outcome ? Sequel::lost : Sequel::unable);
+      if (!gets_.contains(number)) return;
+      note_answer(gets_.at(number));
+      end_ask(number, outcome ? Sequel::lost : Sequel::unable);
     });
   }
   if (!placement_.may_answer(source, context_.now)) return end_ask(number, Sequel::unable);
@@ -110,6 +121,7 @@ void PagePulls::on_pages(MachineId machine, Reader& in) {
   if (!in.ok()) return;
   // It answers in turn, even asks that have been given up, so later ones are not overdue.
   for (auto later = gets_.lower_bound(given.number); later != gets_.end(); ++later) {
+    if (later->first == given.number && !given.pages.empty()) note_answer(later->second);
     if (later->second.sources.front() == machine) later->second.asked_at = context_.now;
   }
   const auto found = gets_.find(given.number);
@@ -142,6 +154,7 @@ void PagePulls::tick() {
     if (one.second.is_abandoned) withdraw(one.first, one.second);
     return one.second.is_abandoned;
   });
+  std::erase_if(slow_until_, [&](const auto& one) { return one.second < context_.now; });
   std::vector<std::uint64_t> unanswered;
   std::vector<std::uint64_t> stuck;
   for (const auto& [number, get] : gets_) {

@@ -70,6 +70,7 @@ class PagePulls {
 
   void add_source(Get& get, MachineId machine) const;
   void add_keepers(Get& get, std::span<const MachineId> members) const;
+  void note_answer(const Get& get);
   void ask(Get get);
   void withdraw(std::uint64_t number, const Get& get);
   void end_ask(std::uint64_t number, PagesGiven::Sequel sequel, Stamp newest = {});
@@ -83,6 +84,7 @@ class PagePulls {
   // Asks that have been given up, by source, until it is told. It would send all their pages in
   // vain, ahead of later ones, and on a narrow link nothing else would ever get through.
   std::multimap<MachineId, std::uint64_t> withdrawn_;
+  std::map<MachineId, Time> slow_until_;
   std::uint64_t numbers_ = 0;
 };
 
