@@ -22,3 +22,5 @@
 The wait stays. Going on with all but one fails in the model: an entry is on three of five, and those may be the absent one and two that have booted from old disks. Other machines cannot vouch instead, since no entry waits for their disks. It would be safe if each entry took four disks, but two witnesses that die together would then stop the record, which is the more common fault. Letting any machine be the fourth disk avoids that, but a power loss would then need all but one of the whole fleet. [Five of seven](five-of-seven-cannot-save.md) is the same wait.
 
 A second attempt [built what is safe](../rules/three-disks-of-every-quorum.md). A fleet that marks six or seven witnesses now goes on without one, and `LookalikesWithSevenWitnesses` has 0.4.0's test in that form. Its test of the record failed before. The script cannot hold even then: the model shows that a worker whose set has the absent machine must wait.
+
+From level 9 a fleet of 30 machines seats seven by itself, and keeps them down to 24 (`Thirty.SaveAfterABlackoutFromWhichAWitnessDoesNotReturn`). It is still founded by five, so a first start waits for no more. Among 30 that each stay down once in a hundred, a reviewer (a model) calculated that all saves then stop in 0.2% of blackouts, and not 4.9%.

@@ -6,6 +6,15 @@ namespace {
 // Floors spread once a second. A new witness has them before the next old one goes.
 constexpr Time kSettlingTime = 2 * kSecond;
 
+// After a blackout five are all needed, and of seven one may stay away. In a large fleet one often
+// does. Once seven sit, a fleet that shrinks a little keeps them.
+std::size_t least_seats(const FleetRecord& record) {
+  constexpr std::size_t kForLargeFleets = 7;
+  const std::size_t large = record.witnesses.size() > kDefaultWitnesses ? 24 : 30;
+  return record.level >= kLevel9 && record.machines_in_service >= large ? kForLargeFleets
+                                                                        : kDefaultWitnesses;
+}
+
 }  // namespace
 
 void Seats::watch() {
@@ -84,7 +93,7 @@ std::optional<Sideline> Seats::absent_witness() const {
 std::optional<ChangeWitness> Seats::next_change() const {
   const auto marked = std::ranges::count_if(
       record_.machines, [](const MachineEntry& one) { return one.witness && !one.retired; });
-  const std::size_t wanted = std::max(kDefaultWitnesses, static_cast<std::size_t>(marked));
+  const std::size_t wanted = std::max(least_seats(record_), static_cast<std::size_t>(marked));
   const RecordedMachine* candidate = best_candidate();
   if (candidate != nullptr && record_.witnesses.size() < wanted)
     return ChangeWitness{record_.seated, candidate->id, true};
