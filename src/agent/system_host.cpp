@@ -1,5 +1,6 @@
 #include "agent/system_host.hpp"
 
+#include "agent/standby.hpp"
 #include "fleet/files.hpp"
 #include "os/clock.hpp"
 
@@ -32,6 +33,8 @@ Result<> SystemHost::start_node(NodeOptions options) {
   node_ = std::move(*node);
   return {};
 }
+
+bool SystemHost::has_standby() { return agent::has_standby(folders_.run); }
 
 void SystemHost::keep_copy(const std::filesystem::path& file, std::string text) {
   // A disk that fails is reported by the work that depends on it.

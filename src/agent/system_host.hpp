@@ -67,6 +67,7 @@ class SystemHost final : public Host, public LinkEvents {
   void remove_mailbox(WorkerId worker) override;
   void remove_all() override;
   [[nodiscard]] bool is_open(WorkerId worker) override { return files_.is_open(worker); }
+  [[nodiscard]] bool has_standby() override;
   [[nodiscard]] bool has_warrant(const std::string& name) override { return files_.has(name); }
   void wake_futex(WorkerId worker, std::uint32_t reasons) override {
     files_.wake_futex(worker, reasons);

@@ -193,15 +193,34 @@ bool is_record_sound(const Status& status) {
          std::cmp_less(2 * status.metric("record_witnesses_in_doubt"), witnesses);
 }
 
-Exit recover(const ViewOptions& options) {
+struct RecoveryOptions : ViewOptions {
+  bool overrules = false;
+};
+
+void check_overrules_no_founding(const Result<>& ruling, const Status& status) {
+  const bool cannot_tell =
+      !ruling && ruling.error().code != Errc::bad_config && status.metric("record_rivals") != 0;
+  if (ruling || (ruling.error().code != Errc::superseded && !cannot_tell)) return;
+  throw Failure(Exit::no,
+                (ruling.error().code == Errc::superseded
+                     ? ruling.error().detail
+                     : "the agent cannot say whether the fleet was founded twice") +
+                    ". Entries do not show which founding is the later: run this on a machine of "
+                    "the other, which this agent's log names, and compare the times. Then give "
+                    "--overrule on the one to keep. What the other has saved may be lost");
+}
+
+Exit recover(const RecoveryOptions& options) {
   const Names names(options.fleet, options.machine);
   const auto agent = observe(names);
   // Witnesses that have only just died are heard for a moment, and an agent that has only just
   // started hears none.
   const auto is_unsound = [](const Status& status) { return !is_record_sound(status); };
-  if ((!comes_to(*agent, 3s, is_unsound) || comes_to(*agent, 3s, is_record_sound)) &&
-      !apply(names.agent().view, {.wish = ApplicationForm::Wish::may_recover}))
+  const bool is_sound = !comes_to(*agent, 3s, is_unsound) || comes_to(*agent, 3s, is_record_sound);
+  const Result<> ruling = apply(names.agent().view, {.wish = ApplicationForm::Wish::may_recover});
+  if (is_sound && !ruling)
     throw Failure(Exit::no, "there is nothing to recover: most of the witnesses are heard");
+  if (!options.overrules) check_overrules_no_founding(ruling, agent->status());
   const std::uint64_t before = agent->status().metric("record_entry");
   if (before == 0 && agent->status().machines.size() >= kSetSize)
     throw Failure(Exit::no, "this machine has no fleet record to recover from");
@@ -346,6 +365,8 @@ void add_record_commands(CLI::App& fleet) {
   const auto recovery =
       add_command(fleet, "recover", "Go on without a majority of the witnesses", recover);
   add_machine_option(recovery.app, recovery.options.machine);
+  recovery.app.add_flag("--overrule", recovery.options.overrules,
+                        "If the fleet was founded twice, keep this machine's history");
   recovery.app.footer(
       "By running this, on one machine, you state that the witnesses which it does not hear are\n"
       "switched off. If they run on behind a cut, each side can deny what the other saves.\n"

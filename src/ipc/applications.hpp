@@ -41,7 +41,7 @@ struct ApplicationForm {
     expect_absence,
     // These two change nothing, and are refused with `bad_config` if the answer is no.
     may_write_off,  // The machine that `group` names, with no loss of a last copy.
-    may_recover     // Though the witnesses are heard.
+    may_recover     // Though the witnesses are heard. `superseded` if there are two foundings.
   };
   static constexpr Wish kLastWish = Wish::may_recover;
   static constexpr std::uint64_t kByName = ~std::uint64_t{0};

@@ -79,6 +79,8 @@ class Host {
   virtual void remove_all() = 0;
   // Whether a live process holds the worker's lock.
   [[nodiscard]] virtual bool is_open(WorkerId worker) = 0;
+  // Whether another agent, of whatever release, is ready to take this one's place.
+  [[nodiscard]] virtual bool has_standby() { return false; }
   // Whether the run folder has an entry of that name: see `ApplicationForm::warrant`.
   [[nodiscard]] virtual bool has_warrant(const std::string& /*name*/) { return false; }
   // Wakes those who wait on the mailbox's futex for any of these reasons.

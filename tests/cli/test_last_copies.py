@@ -1,6 +1,11 @@
 """A command that can give up saved state says so first, and one that saves it is not refused."""
 
+import re
+import shutil
+import time
+
 from conftest import eventually
+from test_joining import metric
 from test_record import settled_entry
 from test_record_past import switch_off
 
@@ -42,3 +47,34 @@ def test_restored_witnesses_can_be_recovered_while_a_machine_is_away(shell):
     shell.start_agents(*witnesses)
     assert shell.until("fetch w0 -m m0") == "first"
     assert "Recovered" in shell.run("fleet recover -m m0")
+
+
+def test_a_recovery_between_two_foundings_shows_their_ages_and_needs_a_flag(shell):
+    disks = shell.folder / "fleet.state"
+
+    def found_and_save(state):
+        shell.start_agents("m0", "m1")
+        eventually(
+            lambda: shell.run("fleet recover -m m0", None) and metric(shell, "m1", "record_entry")
+        )
+        shell.until(f"publish --as w0 {state}")
+
+    def oldest_boot(machine):
+        eventually(lambda: metric(shell, machine, "record_rivals"))
+        return re.search(r"was at (.*) UTC", shell.run(f"fleet recover -m {machine}", 1))[1]
+
+    shell.run("init --machines 2 --workers 1")
+    found_and_save("old")
+    switch_off(shell, "m0", "m1")
+    disks.rename(shell.folder / "backup")
+    # The times are printed in whole seconds.
+    founded_by = time.time()
+    eventually(lambda: time.time() > founded_by + 1)
+    found_and_save("new")
+    switch_off(shell, "m0")
+    shutil.rmtree(disks / "m0")
+    (shell.folder / "backup" / "m0").rename(disks / "m0")
+    shell.start_agents("m0")
+    assert oldest_boot("m0") < oldest_boot("m1")
+    shell.run("fleet recover -m m1 --overrule")
+    assert shell.until("fetch w0 -m m1") == "new"

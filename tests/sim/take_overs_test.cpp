@@ -73,17 +73,19 @@ TEST_F(TakingOver, AMachineThatBootsWaitsOutTheRestartOfTheOldOnesAgent) {
   power_off({kHeir});
   rig.run_for(5 * kSecond);
   rig.computers[kHome].kill_agent();
-  rig.timeline.after(800 * kMillisecond, [&] { ASSERT_TRUE(rig.computers[kHome].start_agent()); });
+  rig.timeline.after(patience() - kSecond / 2,
+                     [&] { ASSERT_TRUE(rig.computers[kHome].start_agent()); });
   boot_heir();
-  EXPECT_FALSE(is_granted_within(5 * kSecond));
+  EXPECT_FALSE(is_granted_within(12 * kSecond));
 }
 
 TEST_F(TakingOver, AMachineThatIsReconnectedFirstListens) {
   change_cuts(&Rig::cut);
-  rig.run_for(1500 * kMillisecond);
+  // By then it has not heard the old machine for longer than a take-over needs.
+  rig.run_for(patience() + 1500 * kMillisecond);
   change_cuts(&Rig::mend);
   hide_signs_of_life(600 * kMillisecond);
-  EXPECT_FALSE(is_granted_within(5 * kSecond));
+  EXPECT_FALSE(is_granted_within(12 * kSecond));
 }
 
 }  // namespace

@@ -22,13 +22,16 @@ void Leveller::tick() {
   const FleetRecord& record = record_.current();
   const RecordedMachine* self = record.machines.find(context_.self);
   const Level newest = context_.tuning.record.levels.newest;
-  if (self == nullptr ||
-      (std::max(self->newest_level, record.level) == newest && !self->owes_level) ||
-      std::exchange(is_declaring_, true))
+  if (self == nullptr || is_declaring_ ||
+      (std::max(self->newest_level, record.level) == newest && !self->owes_level))
     return;
-  record_.propose(DeclareLevel{context_.self, newest, record.levels_asked},
-                  context_.now + 2 * kSecond,
-                  [this](const ChangeOutcome&) { is_declaring_ = false; });
+  // A standby has checked the level once, and may be of the last release.
+  const bool is_held_back = record.level < newest && context_.host.has_standby();
+  if (is_held_back && !self->owes_level) return;
+  is_declaring_ = true;
+  record_.propose(
+      DeclareLevel{context_.self, is_held_back ? record.level : newest, record.levels_asked},
+      context_.now + 2 * kSecond, [this](const ChangeOutcome&) { is_declaring_ = false; });
 }
 
 }  // namespace hearsay

@@ -1,6 +1,6 @@
 #include "protocol/membership/registrar.hpp"
 
-#include <fmt/core.h>
+#include <fmt/chrono.h>
 
 #include "fleet/namesakes.hpp"
 #include "ipc/desks.hpp"
@@ -204,6 +204,20 @@ Result<> Registrar::check_write_off(const std::string& name) const {
   return loss ? fail(Errc::bad_config, *loss) : Result<>();
 }
 
+// Entries do not say which founding is the later. Each boot in that one is after any that the
+// earlier still has of a machine which has gone over.
+Result<> Registrar::check_is_only_founding() const {
+  if (!record_.has_met_another_founding()) return {};
+  std::uint64_t first = kEpochLimit;
+  for (const RecordedMachine& machine : record_.current().machines) {
+    if (machine.life.epoch != 0) first = std::min(first, machine.life.epoch);
+  }
+  return fail(Errc::superseded,
+              fmt::format("the fleet was founded twice, and the oldest boot in this machine's "
+                          "history was at {:%F %T} UTC",
+                          fmt::gmtime(start_of_era(era_of(first)) / kSecond)));
+}
+
 // A machine that is heard has shown its history: it follows this one, or is a rival.
 Result<> Registrar::check_may_lack_entries() const {
   const auto may_have_more = [&](const RecordedMachine& one) {
@@ -329,7 +343,10 @@ Registrar::Step Registrar::step_for(const ApplicationForm& form) {
   if (form.wish > ApplicationForm::kLastWish)
     return fail(Errc::incompatible, "the agent is older than this library: upgrade it");
   if (form.wish == Wish::may_write_off) return check_write_off(form.group.text()).map(no_change);
-  if (form.wish == Wish::may_recover) return check_may_lack_entries().map(no_change);
+  if (form.wish == Wish::may_recover)
+    return check_is_only_founding()
+        .and_then([&] { return check_may_lack_entries(); })
+        .map(no_change);
   if (const Result<> able = check_can_propose(record_); !able) return fail(able.error());
   if (form.wish == Wish::finalize)
     return check_warrant(form, "finalize").and_then([&] { return finalize(form.began); });

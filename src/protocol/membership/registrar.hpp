@@ -45,6 +45,7 @@ class Registrar {
   [[nodiscard]] Step retire(const RecordedWorker* worker, const ApplicationForm& form) const;
   [[nodiscard]] bool is_first_incarnation(const RecordedWorker& worker) const;
   [[nodiscard]] Result<> check_write_off(const std::string& name) const;
+  [[nodiscard]] Result<> check_is_only_founding() const;
   [[nodiscard]] Result<> check_may_lack_entries() const;
   [[nodiscard]] Step enter_group(const RecordedWorker* worker, const std::string& group) const;
   [[nodiscard]] Step leave_group(const RecordedWorker* worker, const ApplicationForm& form) const;

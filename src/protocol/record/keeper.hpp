@@ -80,6 +80,9 @@ class Keeper final : public RecordService {
   [[nodiscard]] bool hears_enough_other_witnesses(const MachineList& unfit) const override;
   [[nodiscard]] MachineList witnesses_in_doubt() const override;
   [[nodiscard]] MachineList witnesses_in_the_way() const override;
+  [[nodiscard]] bool has_met_another_founding() const override {
+    return !spreading_.rivals_met().empty();
+  }
   void note_novelty() override { is_new_fleet_ = true; }
   Result<> recover() override;
 

@@ -100,6 +100,8 @@ class RecordService {
   // Of those, the ones to tell an operator of: if any is absent, none that runs.
   [[nodiscard]] virtual MachineList witnesses_in_the_way() const = 0;
 
+  // Whether it has met a record of another founding, which a recovery here would overrule.
+  [[nodiscard]] virtual bool has_met_another_founding() const = 0;
   // This machine's folder is as `init` left it, so the fleet has never had a record.
   virtual void note_novelty() = 0;
   // The operator's statement that the witnesses out of reach are off for good. Starts a new lineage

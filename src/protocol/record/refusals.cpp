@@ -232,7 +232,9 @@ Verdict check(const FleetRecord& record, const RaiseLevel& change) {
       behind.push_back(machine.name);
   }
   if (behind.empty()) return {};
-  return refuse(invalid, "level {} is unknown to {} of the machines, so first upgrade or retire {}",
+  return refuse(invalid,
+                "level {} is unknown to {} of the machines, or a standby waits there, so first "
+                "upgrade or retire {}",
                 change.level, behind.size(),
                 fmt::join(std::span(behind).first(std::min<std::size_t>(behind.size(), 5)), ", "));
 }
