@@ -131,11 +131,12 @@ TEST_F(RewrittenLog, ThatWasNeverSavedHidesNothingThatItsSuccessorWentOnFrom) {
   commit(*unsaved, 1);
   rig.run_for(kSecond);
   power_off({0});
-  for (std::size_t other = 1; other < 5; ++other) rig.mend(rig.computers[0], rig.computers[other]);
   install(with_forced_move(first_file(), 0, heir));
   ASSERT_TRUE(opens_on(0, heir, 10 * kSecond));
   save(*author(saved), 1);
   boot(0);
+  rig.run_for(kSecond);
+  for (std::size_t other = 1; other < 5; ++other) rig.mend(rig.computers[0], rig.computers[other]);
   rig.run_for(7 * kSecond);
   ASSERT_TRUE(opens_reader(heir, saved.stamp.incarnation));
   EXPECT_EQ(reader->stamp(), saved.stamp);
