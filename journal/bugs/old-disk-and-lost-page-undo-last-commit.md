@@ -1,7 +1,7 @@
 # A log can lose its last commit if one disk is put back from just before it, and both others lose its pages
 
 - Rank: 1
-- State: impossible
+- State: open
 - Found by: the author of the log (a model), by reading
 - Promises: none, since three disks are harmed
 - Test: `TroubledLogs.AnUnsavedCommitThatTwoHaveLostGivesWayWithAWarning` stages the twin that must give way. For the fixed part, `AnOldDiskDoesNotOutvoteTwoThatHaveLostAPage`
@@ -16,7 +16,7 @@ Two members of a set lose the same page of a saved commit. The third comes back 
 It used to go back to the backup, however old. Each head now names the newest commit that its writer knew to be saved. A member that has nothing as new has forgotten something, so its word counts for nothing, and reads fail with `log_damaged` until the page is put back.
 What can still go is the commits that were made after the last one known to be saved: one, for a writer that waits for each. The backup must be of that very moment, which is likely only for a log that is seldom written.
 
-## Why the rest has no fix
+## Why the rest is still open
 
 | | History | Must give |
 |---|---|---|
@@ -30,3 +30,5 @@ The three disks end up the same, byte for byte.
 | Give the error in both | Built first, as [a patch](../trials/logs-two-misses-keep-a-head.patch). A log that had lost only two disks then stayed unreadable until an operator emptied one: seed 7710301 of `LogsAtRandom`, and 8820103 of `--failover`, two in 600 |
 | Sync a mark that the commit is saved, before saying so | The histories would differ. It adds a round trip and a sync to every save, about a half more, against a fault that three lost disks of any other kind beat anyway |
 | Sync that mark a moment later | It would narrow this to a power loss within that moment, for a second write of each idle log's head. Not built |
+
+So it is not impossible: the second rule is safe, and costs only speed. It has not been built. It needs a head that can be written again under its own stamp, and a receipt for that mark, so a new format of `copies` and of the wire. Every member must sync the mark, since any of them may be the one whose disk is kept.
