@@ -1,4 +1,5 @@
 // What a record makes of one from another lineage or branch of its founding.
+#include "protocol/record/encoding.hpp"
 #include "protocol/record/lost_changes.hpp"
 #include "protocol/record/write_offs.hpp"
 #include "record/settled.hpp"
@@ -147,6 +148,18 @@ TEST_F(FromOneBackup, TheLastWriteOffOfASetNeedsTheOperatorsWord) {
   EXPECT_FALSE(loss_by_write_off(backup, 3));
   EXPECT_TRUE(write_off(backup, 2).value().reason.ends_with("saved state of job"));
   EXPECT_FALSE(write_off(backup, 2, true));
+}
+
+TEST_F(FromOneBackup, AMemberThatHasComeBackEmptyIsNoCopy) {
+  move(backup, 4);
+  for (const bool is_empty : {false, true}) {
+    FleetRecord record = backup;
+    const RecordedMachine member = *record.machines.find(0);
+    make(record, AdmitLife{0, {member.life.epoch + 1}, member.disk + (is_empty ? 2 : 0)});
+    EXPECT_EQ(decode_record(encode(record)), record);
+    EXPECT_FALSE(write_off(record, 1));
+    EXPECT_EQ(write_off(record, 2).has_value(), is_empty);
+  }
 }
 
 TEST_F(FromOneBackup, AfterARecoveryAnyThirdWriteOffDoes) {

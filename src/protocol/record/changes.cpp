@@ -288,10 +288,15 @@ class Editor {
     news_.workers.push_back(worker.id);
   }
 
+  void take_disk(RecordedMachine& machine, std::uint64_t disk) const {
+    const std::uint64_t before = std::exchange(machine.disk, disk);
+    if (before != 0 && before != disk && record_.level >= kLevel9) machine.emptied = entry_;
+  }
+
   void make(const AdmitLife& change) {
     RecordedMachine& machine = record_.machines.edit(change.machine);
     machine.life = change.life;
-    machine.disk = change.disk;
+    take_disk(machine, change.disk);
     machine.is_disk_failing = false;
     machine.admitted = entry_;
     machine.may_have_past &= !has_first_format_;
@@ -301,7 +306,7 @@ class Editor {
   void make(const ReportDisk& change) {
     RecordedMachine& machine = record_.machines.edit(change.machine.id);
     machine.is_disk_failing = change.disk == 0;
-    if (change.disk != 0) machine.disk = change.disk;
+    if (change.disk != 0) take_disk(machine, change.disk);
     news_.lives.push_back(change.machine.id);
   }
 

@@ -57,9 +57,11 @@ void fields(auto& io, Is<RecordedMachine> auto& machine) {
   io.flags(machine.may_keep_strays);
   io.number(machine.newest_level, 1 << 16);
   if (!io.has_format(2)) return;
+  bool was_emptied = machine.emptied != 0;
   io.flags(machine.owes_level, machine.is_dismissed, machine.is_disk_failing, machine.may_have_past,
            machine.may_have_ownerless, machine.keeps_ownerless, machine.may_claim_seat,
-           machine.may_stay_away, machine.is_uncounted);
+           machine.may_stay_away, machine.is_uncounted, was_emptied);
+  if (was_emptied) io.number(machine.emptied);
 }
 
 void fields(auto& io, Is<CopySet> auto& set) {

@@ -62,6 +62,7 @@ struct RecordedMachine : MachineEntry {
   // It was added where most machines were unheard. Those may be behind a cut, and count the fleet
   // without it. So it counts towards no majority until it has heard one.
   bool is_uncounted = false;
+  EntryNumber emptied = 0;  // The last entry that found it with another disk. From level 9.
 
   [[nodiscard]] bool lacks_disk() const { return admitted != 0 && (disk == 0 || is_disk_failing); }
   [[nodiscard]] const MachineEntry& as_listed() const { return *this; }
