@@ -191,8 +191,9 @@ struct Change {
     started,      ///< Its first incarnation that this machine has heard of.
     restarted,
     /// Changes may have been lost: the reader fell behind, a worker started or moved twice before
-    /// this machine heard of it, one moved or retired while its machine was unheard, or a machine
-    /// rebooted. Ask `silent` and `presence` for the present state.
+    /// this machine heard of it, one moved or retired while its machine was unheard, a machine
+    /// rebooted, or this one had no word for so long that a silence can have come and gone. Ask
+    /// `silent` and `presence` for the present state.
     missed,
     closed,  ///< An optional worker has closed, or is excused now. Any other goes silent instead.
   };

@@ -163,7 +163,7 @@ Result<> Endpoint::hold(WorkerId subject, Stamp stamp, Time now) {
   if (q == id()) return fail(Errc::invalid_argument, "a worker cannot be its own keeper");
   if (!may_hold(q, stamp) || stamp.known() != (stamp.event != 0))
     return fail(Errc::invalid_argument, "this worker does not know of that event");
-  state_.hold(q, stamp, now);
+  state_.hold(q, stamp, tenancy_.last_track_of(q), now);
   tenancy_.ring_reasons |= kRingForSends;
   return {};
 }
@@ -306,8 +306,7 @@ Result<MessageId> Endpoint::accept(WorkerId receiver, Bytes payload, Time now,
                             .send_count = ++stats_.sent,
                             .sent_at = now + lag_,
                             .expires_at = expiry};
-  if (track == Track::ordinary)
-    mailbox_.header->sends.store(stats_.sent, std::memory_order_relaxed);
+  if (track != Track::reply) mailbox_.header->sends.store(stats_.sent, std::memory_order_relaxed);
   buffer.submit(label.bytes(track), payload);
   ledger_.note_sent(track, peer);
   tenancy_.ring_reasons |= kRingForSends;

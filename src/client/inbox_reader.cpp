@@ -178,13 +178,13 @@ void InboxReader::set_aside_retired() {
 void InboxReader::note_reading(const Letterhead& letter) {
   const Contact contact = mailbox_.contact(letter.sender);
   const Reading before = contact.read.live();
-  if (mailbox_.track == Track::ordinary && before.reader != 0 &&
+  if (mailbox_.track != Track::reply && before.reader != 0 &&
       before.mark.incarnation != letter.mark.incarnation) {
     static const Column kUnmapped{};
     const Column& sender = letter.sender < view_.column_count()
                                ? view_.within(tenancy_.page_budget).column(letter.sender)
                                : kUnmapped;
-    contact.read_earlier.store(before, sender.lasting.copy());
+    contact.read_earlier.store(mailbox_.track, before, sender.lasting.copy());
   }
   if (before.reuses != letter.reuses) set_aside(letter.sender);
   // With nothing unsettled, `confirmed` moves up to this letter, so that a successor can tell which
@@ -263,6 +263,7 @@ News InboxReader::news_of(const Letterhead& letter) {
     prefetch_next_contact();
   note_reading(letter);
   note_heard(letter.sender);
+  tenancy_.note_received(letter.sender, mailbox_.track);
 
   in_hand_from_ = letter.sender;
   last_payload_ = {place + sizeof letter, letter.length};

@@ -5,19 +5,20 @@
 
 namespace hearsay {
 
-void StateWriter::hold(WorkerId q, Stamp stamp, Time now) {
+void StateWriter::hold(WorkerId q, Stamp stamp, Track last_track, Time now) {
   const auto is_covered_by = [&](Stamp known) {
     return stamp.incarnation == known.incarnation && stamp <= known;
   };
   bool is_proven = is_covered_by(mailbox_.knows(q));
   // Sends in one interval share a stamp, so their order tells the later state from the earlier.
+  // The state is the last message received, though another track may have brought a later one.
   std::uint64_t send_count = 0;
   for (const Track track : mailbox_.geometry.tracks().first(mailbox_.tracks_in_use())) {
     const Reading read = mailbox_.on(track).contact(q).read.live();
     const Stamp last{read.mark.incarnation, read.event};
     is_proven |= is_covered_by(last);
-    if (read.reader == incarnation_ && last == stamp)
-      send_count = std::max(send_count, read.send_count);
+    if (read.reader == incarnation_ && last == stamp && (track == last_track || send_count == 0))
+      send_count = read.send_count;
   }
   mailbox_.hold(q).store({incarnation_, stamp, is_proven ? send_count : Hold::kUnproven, now});
   StateHeader& header = mailbox_.header->state;

@@ -11,7 +11,8 @@ class StateWriter {
       : mailbox_(mailbox), incarnation_(incarnation) {}
 
   // An unknown stamp lets go.
-  void hold(WorkerId q, Stamp stamp, Time now);
+  // `last_track` is that of the last message of `q` that the program received.
+  void hold(WorkerId q, Stamp stamp, Track last_track, Time now);
   [[nodiscard]] bool can_publish() const { return mailbox_.header->state.has_buffers.load(); }
   // From now on its versions are the heads of one log. False if it has published, or has one.
   bool begin_log() { return !published_.known() && !std::exchange(has_log_, true); }

@@ -1,6 +1,8 @@
 // What the parts of one `Endpoint` share.
 #pragma once
 
+#include <bitset>
+
 #include "ipc/view.hpp"
 
 namespace hearsay {
@@ -18,6 +20,17 @@ struct Tenancy {
     heard = sender;
   }
 
+  void note_received(WorkerId sender, Track track) {
+    if (track == Track::urgent) {
+      has_had_urgent = last_was_urgent[sender] = true;
+    } else if (has_had_urgent && track == Track::ordinary) {
+      last_was_urgent[sender] = false;
+    }
+  }
+  [[nodiscard]] Track last_track_of(WorkerId sender) const {
+    return last_was_urgent[sender] ? Track::urgent : Track::ordinary;
+  }
+
   View view;
   Permit permit;
   Confirm confirm;
@@ -27,6 +40,8 @@ struct Tenancy {
   std::uint32_t ring_reasons = 0;
   DirtySet* heard_in = nullptr;
   WorkerId heard = 0;
+  bool has_had_urgent = false;
+  std::bitset<kMaxWorkers> last_was_urgent = {};  // By sender.
 };
 
 }  // namespace hearsay

@@ -122,10 +122,13 @@ std::optional<Cause> cause_if_unheard(const View& view, const Life& life, Cause 
   // It may have been running on this machine's other copy.
   if (life.machine == view.header->machine && view.header->superseded.load() != 0)
     return Cause::machine_unheard;
-  // To abstain is no better than to be unheard, and is borne for as long.
-  const bool is_judged =
-      life.is_machine_heard(as_of - life.transit) &&
-      (!life.is_undecided() || as_of - life.transit - life.heard_before < kHeardWithin);
+  // To abstain is no better than to be unheard, and is borne for as long. This machine's own agent
+  // begins to abstain again when it hears most.
+  const bool is_asking_most = life.machine == view.header->machine && view.pulse().hears_most;
+  const Time judged_at =
+      std::max(life.heard_before, is_asking_most ? view.header->outnumbered_at.load() : kLongAgo);
+  const bool is_judged = life.is_machine_heard(as_of - life.transit) &&
+                         (!life.is_undecided() || as_of - life.transit - judged_at < kHeardWithin);
   if (life.is_surely_unheard(threshold))
     return is_judged || cause != Cause::none ? cause : Cause::machine_unheard;
   if (is_judged || age_of(life.heard_after, as_of).count() < threshold) return std::nullopt;

@@ -210,14 +210,27 @@ struct Contact {
     Register<EarlierReading>::Ref last;
     Register<EarlierReading>::Ref before_last;
 
-    void store(const Reading& reading, const LastingLives& lasting) const {
+    // The later first. The urgent track has room for one, which says if any before it was dropped.
+    [[nodiscard]] std::array<EarlierReading, 2> load(Track track) const {
+      EarlierReading later = last.load();
+      if (track == Track::ordinary) return {later, before_last.load()};
+      if (later.of.incarnation == 0) return {later};
+      const EarlierReading dropped{later.reader, {0, std::exchange(later.of.dropped_from, 0)}};
+      return {later, dropped};
+    }
+    void store(Track track, const Reading& reading, const LastingLives& lasting) const {
       const auto own = [&](const EarlierReading& one) {
         return one.reader == reading.reader ? one : EarlierReading{};
       };
-      std::array kept{own(last.live()), own(before_last.live())};
-      if (kept[0].of.incarnation != reading.mark.incarnation) make_way(kept, lasting);
-      before_last.store(kept[1]);
-      last.store({reading.reader, {reading.mark.incarnation}, reading.event, reading.send_count});
+      Remembered of{reading.mark.incarnation};
+      if (track == Track::ordinary) {
+        std::array kept{own(last.live()), own(before_last.live())};
+        if (kept[0].of.incarnation != of.incarnation) make_way(kept, lasting);
+        before_last.store(kept[1]);
+      } else if (const Remembered old = own(last.live()).of; old.is_used()) {
+        of.dropped_from = old.incarnation != of.incarnation ? 1 : old.dropped_from;
+      }
+      last.store({reading.reader, of, reading.event, reading.send_count});
     }
   };
 

@@ -381,8 +381,9 @@ struct ViewHeader {
   std::atomic<Time> evidence_doubt_beat;
   // The part of `hidden_time` that a neighbour's clock has proven: see `HiddenPauses`.
   std::atomic<Time> proven_time;
+  std::atomic<Time> outnumbered_at;  // The last pulse that did not hear most, or 0.
 
-  std::array<std::uint64_t, 376> spare;  // For later releases.
+  std::array<std::uint64_t, 375> spare;  // For later releases.
 };
 
 // Finds the parts of a mapped view, whose header must be ready.

@@ -92,7 +92,7 @@ std::string describe_view() {
             AT(exact_canvasses), AT(feeds), AT(beats), AT(least_transits), AT(served), AT(dealings),
             AT(offsets), AT(record), AT(reuses_ids), AT(superseded_blocks), AT(has_wait_board),
             AT(clock_check), AT(refusing_logs), AT(evidence_until), AT(evidence_beat),
-            AT(evidence_doubt_beat), AT(proven_time));
+            AT(evidence_doubt_beat), AT(proven_time), AT(outnumbered_at));
   STRUCTURE(SharedColumnOwner, AT(predecessor_word), AT(own_word), AT(successor_word));
   STRUCTURE(RecordInventory, AT(renewals), AT(disk), AT(writer), AT(writes), AT(entry),
             AT(renewals_then), AT(rested), AT(founding), AT(has_founding));

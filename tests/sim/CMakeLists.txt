@@ -71,8 +71,6 @@ string(CONCAT open_bugs EarlyStamp.OneWhoseMoveIsNotYetInForceForTheAskerIsAlive
   :OptionalWorkers.AreExcusedIfTheyCloseOnceTheirAgentHasStopped)
 # And closed-optional-listed-after-cut-and-reboot.md.
 string(APPEND open_bugs :UnseenRun.OfAnOptionalWorkerThatClosedLeavesItExcused)
-# And second-recall-looks-unheard.md.
-string(APPEND open_bugs :Recalling.AMachineThatAsksAgainWhenMostAreBackDoesNotCallItselfUnheard)
 gtest_discover_tests(sim_test TEST_FILTER ${open_bugs} PROPERTIES WILL_FAIL ON)
 gtest_discover_tests(sim_test TEST_FILTER -${longest}:${open_bugs})
 

@@ -5,7 +5,6 @@
 
 #include <ranges>
 
-#include "protocol/gossip/dating.hpp"
 #include "sim/world/agent_process.hpp"
 #include "sim/world/rig.hpp"
 
@@ -111,16 +110,6 @@ class Polled {
 
   Time threshold_;
 };
-
-// An agent skips a type that it does not know.
-void hide_bulletins_of(MachineId origin, std::vector<std::byte>& records) {
-  for (std::size_t at = 0; at < records.size(); at += record_size(Bytes(records).subspan(at))) {
-    if (static_cast<Record>(records[at]) != Record::bulletin) continue;
-    Reader in(Bytes(records).subspan(at + kRecordHeaderBytes));
-    BulletinDating::skip(in);
-    if (in.varint() == origin) records[at] = std::byte{UINT8_MAX};
-  }
-}
 
 std::size_t troubled_size() {
   const char* given = std::getenv("HEARSAY_MACHINES");

@@ -484,11 +484,14 @@ TEST_F(PresenceOfAWorker, ARestartOfTheAskersAgentRepeatsNoChange) {
   close(1);
   rig.workers[2].reset();
   rig.run_for(2 * kSecond);
-  const std::uint64_t before = reader().changes_end();
+  std::uint64_t before = reader().changes_end();
   rig.computers[0].kill_agent();
   rig.run_for(3 * kSecond);
   ASSERT_TRUE(rig.computers[0].start_agent());
   rig.run_for(4 * kSecond);
+  // Worker 0 may have been silent meanwhile.
+  const std::optional<Change> only = reader().next_change(before, rig.computers[0].now());
+  EXPECT_TRUE(only && only->kind == Kind::missed);
   EXPECT_EQ(reader().changes_end(), before);
 }
 

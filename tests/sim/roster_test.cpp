@@ -73,6 +73,20 @@ TEST(Roster, ANewAgentWaitsForEveryMachineUntilItsNeighboursMissIt) {
   EXPECT_GE(doubted_for(200 * kMillisecond, 100 * kMillisecond), 175 * kMillisecond);
 }
 
+// With a witness away no record is founded, so each machine goes by its own file.
+TEST(Roster, AWorkerThatItsMachinesFleetLacksHasNotStarted) {
+  Rig rig(make_fleet(5, 3));
+  Computer& here = rig.computers[0];
+  here.install(make_fleet(5, 4));
+  for (const std::size_t machine : {0, 1, 2, 3}) ASSERT_TRUE(rig.computers[machine].start_agent());
+  rig.run_for(5 * kSecond);
+  ASSERT_TRUE(here.view()->is_member(3));
+  ASSERT_FALSE(rig.computers[3].view()->is_member(3));
+  const ViewReader queries(*here.view(), nullptr);
+  EXPECT_TRUE(queries.coverage(here.now()).reliable);
+  EXPECT_EQ(queries.presence(3, here.now()).cause, Cause::never_started);
+}
+
 TEST(Roster, AWorkerThatItsMachineNoLongerListsAfterARebootDoesNotRun) {
   Fleet fleet = make_fleet(2, 4);
   Rig rig(fleet);

@@ -28,6 +28,7 @@ class LateReads {
     WorkerId subject = 0;
     WorkerId reader = 0;
     MachineId clerk = 0;
+    Track track = Track::ordinary;
 
     friend auto operator<=>(const Key&, const Key&) = default;
   };

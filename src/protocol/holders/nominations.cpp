@@ -48,7 +48,7 @@ void Nominations::note_sent(Port& sender, Session& session, Lane& lane, const En
   const Stamp stamp = sender.row.row().get(sender.id);
   // A predecessor's messages may leave with a successor's stamp.
   const bool has_reader =
-      sender.track() == Track::ordinary && last.mark.incarnation == stamp.incarnation;
+      sender.track() != Track::reply && last.mark.incarnation == stamp.incarnation;
   const std::uint64_t send_count = has_reader ? last.send_count : 0;
   // Once a nominee has failed to claim, many may be dead, so all of one turn's receivers are tried.
   const bool joins_retry = trail.is_keen && trail.is_nominated && trail.left_at == now &&
@@ -95,9 +95,13 @@ void Nominations::on_nomination(MachineId machine, Reader& in) {
 
 void Nominations::follow_reading(const Resident& reader, WorkerId subject) {
   const Nominee& nominee = nominees_[subject];
-  if (nominee.worker != reader.id ||
-      reader.mailbox.contact(subject).read.load().send_count < nominee.send_count)
-    return;
+  if (nominee.worker != reader.id) return;
+  std::pair<Incarnation, std::uint64_t> latest;
+  for (const Port* queue : reader.queues()) {
+    const Reading read = queue->mailbox.contact(subject).read.load();
+    latest = std::max(latest, {read.mark.incarnation, read.send_count});
+  }
+  if (latest.second < nominee.send_count) return;
   awaits_reading_.remove(subject);
   owe(nominee.asker, {Owed::What::claim, subject, reader.id}, nominee.is_urgent);
 }

@@ -20,21 +20,21 @@ void expect_cell(const Resident& resident, WorkerId subject) {
 }
 
 // Whether its readings can add nothing to an answer, alive or not, until another letter comes.
-bool is_outranked(const Resident& resident, const CanvassQuestion& question) {
+bool is_outranked(const Port& queue, const CanvassQuestion& question) {
   const auto is_below = [&](Incarnation about, std::uint64_t event, std::uint64_t send_count) {
     const auto bar = std::ranges::find(question.bars, about, &Bar::incarnation);
     return about == 0 || (bar != question.bars.end() && !bar->is_narrow && event <= bar->event &&
                           send_count <= bar->send_count);
   };
-  const Contact contact = resident.mailbox.contact(question.subject);
+  const Contact contact = queue.mailbox.contact(question.subject);
   const Reading read = contact.read.load();
   if (read.mark < contact.accepted.load().mark) return false;
   if (read.reader == 0) return true;
   bool is_so = is_below(read.mark.incarnation, read.event, read.send_count);
-  std::array earlier{contact.read_earlier.last.load(), contact.read_earlier.before_last.load()};
+  std::array earlier = contact.read_earlier.load(queue.track());
   for (EarlierReading& one : earlier) {
     is_so &= is_below(one.of.incarnation, one.event, one.send_count);
-    if (one.reader != resident.permit().incarnation) one = {};
+    if (one.reader != queue.permit().incarnation) one = {};
   }
   for_each_dropped(read.mark.incarnation, earlier[0].of, earlier[1].of,
                    [&](Incarnation, Incarnation) { is_so = false; });
@@ -119,7 +119,7 @@ void OwnClaims::remember(const Resident* knower, WorkerId subject, Stamp stamp,
 }
 
 // Appends the worker's claims, one for each incarnation of it and of the subject, and its lapses.
-void OwnClaims::gather(const Resident& resident, WorkerId subject, bool with_readings) {
+void OwnClaims::gather(const Resident& resident, WorkerId subject, bool skips_outranked) {
   const Stamp known = resident.row.row().get(subject);
   if (!known.known() || resident.id == subject) return;
   const Incarnation life = resident.permit().incarnation;
@@ -153,25 +153,29 @@ void OwnClaims::gather(const Resident& resident, WorkerId subject, bool with_rea
         add(life, {place.of.incarnation, knower.event}, 0);
     }
   }
-  if (!with_readings) return;
-  const Contact contact = resident.mailbox.contact(subject);
-  // The worker stores these in the other order, so none is missed on its way down.
-  const Reading read = contact.read.load();
-  if (read.reader == 0) {
-    if (is_alive && roster_.is_retired(subject) && resident.ordinary.contacts.is_forgotten(subject))
-      lapses_.push_back({1, known.incarnation + 1, true});
-    return;
+  const auto add_readings = [&](const Port& queue) {
+    const Contact contact = queue.mailbox.contact(subject);
+    // The worker stores these in the other order, so none is missed on its way down.
+    const Reading read = contact.read.load();
+    if (read.reader == 0) {
+      if (is_alive && roster_.is_retired(subject) && queue.contacts.is_forgotten(subject))
+        lapses_.push_back({1, known.incarnation + 1, true});
+      return;
+    }
+    add(read.reader, {read.mark.incarnation, read.event}, read.send_count);
+    std::array earlier = contact.read_earlier.load(queue.track());
+    for (EarlierReading& one : earlier) {
+      add(one.reader, {one.of.incarnation, one.event}, one.send_count);
+      if (!is_alive || one.reader != life) one = {};
+    }
+    for_each_dropped(read.mark.incarnation, earlier[0].of, earlier[1].of,
+                     [&](Incarnation from, Incarnation below) {
+                       lapses_.push_back({from, below, true});
+                     });
+  };
+  for (const Port* queue : resident.queues()) {
+    if (!skips_outranked || !queue->inbox.is_outranked(subject)) add_readings(*queue);
   }
-  add(read.reader, {read.mark.incarnation, read.event}, read.send_count);
-  std::array earlier{contact.read_earlier.last.load(), contact.read_earlier.before_last.load()};
-  for (EarlierReading& one : earlier) {
-    add(one.reader, {one.of.incarnation, one.event}, one.send_count);
-    if (!is_alive || one.reader != life) one = {};
-  }
-  for_each_dropped(read.mark.incarnation, earlier[0].of, earlier[1].of,
-                   [&](Incarnation from, Incarnation below) {
-                     lapses_.push_back({from, below, true});
-                   });
 }
 
 void OwnClaims::claim(const Resident& resident, WorkerId subject, Extract& into) {
@@ -283,18 +287,20 @@ void OwnClaims::gather_above(const CanvassQuestion& question) {
   readers_.clear();
   for (const auto& resident : residents_) {
     expect_cell(*resident, subject);
-    if (!have_risen) resident->ordinary.inbox.set_outranked(subject, false);
-    if (resident->ordinary.inbox.is_outranked(subject)) continue;
-    resident->ordinary.contacts.expect_slot(subject);
-    readers_.push_back(resident.get());
+    for (Port* queue : resident->queues()) {
+      if (!have_risen) queue->inbox.set_outranked(subject, false);
+      if (queue->inbox.is_outranked(subject)) continue;
+      queue->contacts.expect_slot(subject);
+      readers_.push_back(queue);
+    }
   }
-  for (const Resident* reader : readers_) reader->mailbox.expect_readings(subject);
-  for (Resident* reader : readers_)
-    reader->ordinary.inbox.set_outranked(subject, is_outranked(*reader, question));
+  for (const Port* queue : readers_) queue->mailbox.expect_readings(subject);
+  for (Port* queue : readers_) queue->inbox.set_outranked(subject, is_outranked(*queue, question));
+  const auto has_readings = [&](const Port* queue) { return !queue->inbox.is_outranked(subject); };
   for (const auto& resident : residents_) {
-    const bool with_readings = !resident->ordinary.inbox.is_outranked(subject);
-    if (with_readings || is_known_above(*resident, question))
-      gather(*resident, subject, with_readings);
+    if (std::ranges::any_of(resident->queues(), has_readings) ||
+        is_known_above(*resident, question))
+      gather(*resident, subject, true);
   }
 }
 

@@ -71,7 +71,7 @@ class OwnClaims {
   void remember(const Resident* knower, WorkerId subject, Stamp stamp,
                 SupersededPlaces& places) const;
   [[nodiscard]] SupersededPlaces superseded(WorkerId subject) const;
-  void gather(const Resident& resident, WorkerId subject, bool with_readings = true);
+  void gather(const Resident& resident, WorkerId subject, bool skips_outranked = false);
   void gather_from_all(WorkerId subject);
   bool raise_heights(const CanvassQuestion& question);
   [[nodiscard]] bool is_known_above(const Resident& resident,
@@ -91,7 +91,7 @@ class OwnClaims {
   std::vector<OwnClaim> claims_;
   std::vector<Lapse> lapses_;
   std::vector<Holding> chosen_;
-  std::vector<Resident*> readers_;
+  std::vector<Port*> readers_;
 };
 
 }  // namespace hearsay

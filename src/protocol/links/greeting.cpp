@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include "base/error.hpp"
+#include "protocol/liveness/hidden_pauses.hpp"
 
 namespace hearsay {
 namespace {
@@ -87,7 +88,7 @@ void put_hello(Buffer& out, const Context& context, const Link& link, std::uint6
     out.varint(context.plan.geometry.max_message_bytes);
     out.varint(context.plan.geometry.state.max_state_bytes);
     out.fixed(context.now);
-    out.varint(static_cast<std::uint64_t>(context.hidden_time()));
+    out.varint(static_cast<std::uint64_t>(unproven_time(*context.view.header)));
     out.varint(static_cast<std::uint64_t>(link.dial_time / kMicrosecond));
     out.varint(static_cast<std::uint64_t>(running_for / kMillisecond));
     out.varint(

@@ -140,7 +140,8 @@ void Links::write(Link& link, Buffer& queue, std::size_t count) {
 }
 
 Time Links::wall_lead() const {
-  return std::max<Time>(context_.host.wall_clock(), 0) - (context_.now - context_.hidden_time());
+  return std::max<Time>(context_.host.wall_clock(), 0) -
+         (context_.now - unproven_time(*context_.view.header));
 }
 
 // A neighbour that measured the next boot's wall clock from a stale reading would find a pause.
@@ -154,7 +155,7 @@ void Links::tell_wall_lead() {
       continue;
     link->told_wall_lead = lead;
     put_record(link->control, Record::wall_clock, [&, &out = link->control] {
-      const Time system_clock = context_.now - context_.hidden_time();
+      const Time system_clock = context_.now - unproven_time(*context_.view.header);
       out.fixed(system_clock);
       out.varint(static_cast<std::uint64_t>((system_clock + lead) / kMillisecond));
     });
@@ -230,6 +231,7 @@ void Links::make_up_time(Time missed) {
 // would be told, and place this machine's earlier instants too late.
 void Links::observe_clock(Link& link, Time sent_at, Time hidden_time) {
   make_up_time(pauses_.observe(link.peer, link.identity, sent_at - hidden_time, context_.now));
+  pauses_.note_made_up();
   link.clock.observe(sent_at, context_.now);
 }
 
@@ -550,7 +552,7 @@ std::size_t Links::send_frame(Link& link) {
   const Load load = choose_load(link);
   put_record(preface_, Record::frame, [&] {
     preface_.fixed(context_.now);
-    preface_.varint(static_cast<std::uint64_t>(context_.hidden_time()));
+    preface_.varint(static_cast<std::uint64_t>(unproven_time(*context_.view.header)));
     preface_.fixed(link.clock.bound());
     preface_.fixed(context_.clock_shift);
     preface_.varint(link.bytes_read);

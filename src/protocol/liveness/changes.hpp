@@ -29,6 +29,8 @@ class Changes {
   void miss_end_of_boot() const {
     append({.kind = Change::Kind::missed, .cause = Cause::machine_unheard});
   }
+  // Any worker may have been silent for a while, of which this machine had no word.
+  void miss_silences() const { append({.kind = Change::Kind::missed, .cause = Cause::stalled}); }
   [[nodiscard]] Standing told(WorkerId worker) const { return told_[worker].standing; }
   // Of the last start that watches were told, or 0.
   [[nodiscard]] std::uint32_t told_restarts(WorkerId worker) const {

@@ -36,6 +36,8 @@ HiddenPauses::HiddenPauses(ViewHeader& view, Time now)
     if (const ClockOffset& offset = kept.live(); offset.is_known)
       entry_for(peers_, offset.machine).present.offset = offset;
   }
+  // An earlier release's agent has told none of it since. A clock that falls back shows no pause.
+  if (view.clock_check.beat.load() > view.evidence_beat.load()) view.proven_time.store(0);
   if (const Time before = view.unsure_before.load(); before != 0)
     gains_.push_back({.before = before, .span = view.unsure_time.load()});
 }
@@ -153,6 +155,8 @@ Time HiddenPauses::observe(MachineId peer, const Identity& identity, Time sent_a
     return 0;
   }
   const Time missed = count(ahead - offset.least + drift, offset.at, now);
+  proven_ = std::clamp<Time>(ahead + speaker.overshot - offset.most - drift, 0, missed);
+  speaker.overshot += missed - proven_;
   if (settling_until_ == kEndOfTime) settling_until_ = now + missed + kSettling;
   return missed;
 }
@@ -169,6 +173,7 @@ void HiddenPauses::bound(MachineId peer, Time least, Time most, Time now) {
     least = std::max(least, offset.least - drift);
     most = std::min(most, offset.most + drift);
   }
+  peers_[peer].present.overshot = 0;
   const bool is_due = !offset.is_known || now / kKeepEvery != offset.at / kKeepEvery;
   offset = {offset.copy, std::min(least, most), most, now, offset.wall_lead, peer, true};
   if (is_due) view_.offsets[peer % kKeptOffsets].store(offset);

@@ -2,8 +2,11 @@
 //
 // Nothing on the machine shows such a pause, but afterwards every neighbour's clock is further
 // ahead than it could be before. The agent then moves the protocol's clock on by as much, so to
-// ages, timeouts and expiry the pause is like a suspend. Neighbours are compared by their system
-// clocks, which leave out their own corrections, so that one correction cannot set off another.
+// ages, timeouts and expiry the pause is like a suspend.
+//
+// A correction errs on the long side. So that one cannot set off another, the "system clock" that a
+// machine tells its neighbours has only the part of its corrections that is proven. That it must
+// have, or its own pause would hide one of theirs that overlaps it.
 //
 // A neighbour that has booted meanwhile has a new system clock. It shows a pause by having run for
 // longer than this machine has missed its last boot. So does a clone, and that overlap counts only
@@ -21,6 +24,12 @@
 
 namespace hearsay {
 
+// What this machine's clock has beyond the system clock that it tells.
+inline Time unproven_time(const ViewHeader& view) {
+  return view.hidden_time.load(std::memory_order_relaxed) -
+         view.proven_time.load(std::memory_order_relaxed);
+}
+
 class HiddenPauses {
  public:
   // Starts from the offsets that the last agent kept, so that a pause is seen across a restart.
@@ -37,6 +46,10 @@ class HiddenPauses {
   // A peer has read `sent_at` from its system clock, before `now`. Returns the time that this
   // machine has missed, which the caller must add to its clock.
   Time observe(MachineId peer, const Identity& identity, Time sent_at, Time now);
+  // The caller has done so.
+  void note_made_up() {
+    if (proven_ != 0) view_.proven_time.fetch_add(std::exchange(proven_, 0));
+  }
   // The peer's system clock minus this machine's clock is between these two. `least` is from the
   // frame that has just been read.
   void bound(MachineId peer, Time least, Time most, Time now);
@@ -56,6 +69,7 @@ class HiddenPauses {
     ClockOffset offset;
     Time met_at = 0;
     Time spoke_at = kLongAgo;  // It was running then, or later.
+    Time overshot = 0;  // What was made up by its word and not proven, since `offset` was set.
   };
   // A clone and its original take turns.
   struct Acquaintance {
@@ -90,6 +104,7 @@ class HiddenPauses {
   // The first word after a pause may have waited, and show only a part of it. So for a while the
   // offsets stay as they were, and any rise counts.
   Time settling_until_ = kLongAgo;
+  Time proven_ = 0;  // Of what `observe` last returned.
   Time started_at_;
   Time reviewed_at_;
   bool has_heard_ = false;   // Since the last review.

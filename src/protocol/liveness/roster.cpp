@@ -325,8 +325,11 @@ bool Roster::has_left_unheard_home(WorkerId worker, const Life& known, const Lif
 void Roster::follow_boot(const Life& report) {
   std::uint64_t& last = entry_for(last_boots_, report.machine);
   if (report.machine_epoch > last && report.machine != context_.self &&
-      (last != 0 || std::exchange(may_have_missed_boots_, false)))
+      (last != 0 || std::exchange(may_have_missed_boots_, false))) {
     changes_.miss_end_of_boot();
+    // That serves for the silences so far too.
+    if (unwatched_from_) unwatched_from_ = context_.now;
+  }
   last = std::max(last, report.machine_epoch);
 }
 
@@ -482,11 +485,37 @@ void Roster::note_heard(MachineId machine, Time written_at, Time transit) {
   if (is_reachable(machine) != was_reachable) ++version_;
 }
 
+// Call before any news is read, if this machine may have had none for `least`.
+void Roster::note_blindness(Time least) {
+  if (unwatched_from_ || context_.now - seen_until_ < least) return;
+  const View& view = context_.view;
+  const Time silent_then = seen_until_ - context_.fleet.settings.silence_threshold.count();
+  unwatched_from_ = kEndOfTime;
+  for (std::size_t worker = 0; worker < view.column_count(); ++worker) {
+    const Time sign = view.alive_at(worker) + transit(view.vitals(worker).machine.load());
+    if (view.vitals(worker).running.load() != 0 && sign > silent_then)
+      unwatched_from_ = std::min(*unwatched_from_, sign);
+  }
+}
+
+// A worker may have fallen silent and come back while there was no word of it.
+void Roster::follow_evidence() {
+  note_blindness(kHeardWithin);
+  const Evidence evidence = absences_.evidence();
+  if (listened_until_ != 0 || !evidence.covers(context_.now, kHeardWithin)) return;
+  const Time overdue = context_.now - context_.fleet.settings.silence_threshold.count();
+  if (std::exchange(unwatched_from_, std::nullopt).value_or(kEndOfTime) <= overdue)
+    changes_.miss_silences();
+  seen_until_ = evidence.until;
+}
+
 void Roster::note_gap(Time from, Time catch_up) {
   if (gap_ended_at_ == 0) {
     may_have_missed_boots_ =
         context_.now - from >= kHeardWithin && context_.view.header->changes_written.load() != 0;
+    if (context_.view.header->changes_written.load() != 0) seen_until_ = from;
   }
+  note_blindness(std::min(context_.fleet.settings.silence_threshold.count(), kHeardWithin));
   if (listened_until_ == 0) {
     const Pulse last = context_.view.header->pulse.live();
     if (2 * last.machines_heard <= last.machines)
@@ -567,6 +596,7 @@ void Roster::tick(AgentState state, std::int32_t pid) {
     const bool awaits_word = !absences_.evidence().covers(
         context_.now + kTick, context_.fleet.settings.silence_threshold.count());
     if (awaits_word) context_.view.header->evidence_doubt_beat.store(context_.now);
+    if (!hears_most) context_.view.header->outnumbered_at.store(context_.now);
     context_.view.header->evidence_until.store(absences_.evidence().until);
     context_.view.header->evidence_beat.store(context_.now);
     pulse = {.beat = context_.now,
@@ -581,6 +611,7 @@ void Roster::tick(AgentState state, std::int32_t pid) {
   pulse.state = state;
   context_.view.header->pulse.store(pulse);
   context_.view.header->beats[context_.self].store(context_.now, std::memory_order_release);
+  follow_evidence();
   judge_overdue();
   count_living();
 }

@@ -121,7 +121,7 @@ bool SignsOfLife::is_unreported(const WorkerEntry& entry) const {
   }
   if (entry.machine == context_.self) return context_.ready() && !view.is_member(entry.id);
   // The roster refuses a report on a reused column that comes before its entry.
-  return entry.machine < origins_.size() && origins_[entry.machine].is_whole &&
+  return has_roll_of(entry.machine) &&
          (known != 0 || std::ranges::count(origins_[entry.machine].workers, entry.id) == 0);
 }
 
@@ -141,14 +141,20 @@ void SignsOfLife::report_unstarted(const WorkerEntry& entry) {
 void SignsOfLife::follow_fleet(const FleetNews& news) {
   for (const WorkerEntry& entry : news.workers) {
     if (const auto old = unreported_.extract(entry.id)) roster_.unvouch(entry.id, old.mapped());
-    if (is_unreported(entry)) report_unstarted(entry);
+    if (is_unreported(entry)) {
+      report_unstarted(entry);
+    } else if (roster_.life(entry.id).incarnation == 0 && entry.machine != context_.self &&
+               !has_roll_of(entry.machine)) {
+      // That machine's fleet may lack it, and then so will its roll.
+      unreported_[entry.id] = entry.machine;
+    }
     await_start(entry);
   }
 }
 
 // Call when the entry is new, or its machine's roll.
 void SignsOfLife::await_start(const WorkerEntry& entry) {
-  const bool has_roll = entry.machine < origins_.size() && origins_[entry.machine].is_whole;
+  const bool has_roll = has_roll_of(entry.machine);
   awaited_.erase(entry.id);
   if (roster_.await_start(entry, has_roll ? origins_[entry.machine].roll_epoch : 0))
     awaited_[entry.id] = entry.machine;

@@ -50,6 +50,9 @@ class SignsOfLife final : public BulletinPart {
 
   void add_to_gist(WorkerId worker, const Life& life, const Life& signs);
   bool has_settled_anew(Queue& queue, const Resident& resident, std::uint32_t unread) const;
+  [[nodiscard]] bool has_roll_of(MachineId machine) const {
+    return machine < origins_.size() && origins_[machine].is_whole;
+  }
   [[nodiscard]] bool is_unreported(const WorkerEntry& entry) const;
   void await_start(const WorkerEntry& entry);
   void report_unstarted(const WorkerEntry& entry);

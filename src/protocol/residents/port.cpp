@@ -91,7 +91,7 @@ bool Port::release_contact(WorkerId worker, bool is_retired) {
     const ContactMarks marks = ContactMarks::of(contact, mailbox.reported(worker).load());
     is_needed = keeps_failures(worker, marks);
     // Claims about the sender's earlier incarnations rest on those readings.
-    has_claims = track() == Track::ordinary && marks.lacks_earlier != 0 &&
+    has_claims = track() != Track::reply && marks.lacks_earlier != 0 &&
                  marks.reader == permit_.incarnation && !contacts.is_crowded();
   }
   const bool receives = turns.review(kIncoming, worker, is_needed[kIncoming]);

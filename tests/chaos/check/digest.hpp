@@ -87,6 +87,9 @@ class Digester {
   void on(const RequestTaken& entry) {
     if (summary_.sample.has(entry.sender, summary_.worker)) life_.requests_taken.push_back(entry);
   }
+  void on(const RequestRead& entry) {
+    if (summary_.sample.has(entry.sender, summary_.worker)) life_.requests_read.push_back(entry);
+  }
   void on(const Reassigned& entry) { life_.reassigned.push_back(entry); }
 
   void on_own_outcome(const Told& entry);

@@ -146,9 +146,12 @@ class KnowledgeCheck {
       return;
     }
     const auto runs = std::ranges::equal_range(reader->read, claim.subject, {}, &ReadRun::sender);
-    const bool read = std::ranges::any_of(runs, [&](const ReadRun& run) {
-      return run.incarnation == claim.stamp.incarnation && run.send_count >= claim.send_count;
-    });
+    const auto reaches = [&](const auto& one) {
+      return one.sender == claim.subject && one.incarnation == claim.stamp.incarnation &&
+             one.send_count >= claim.send_count;
+    };
+    const bool read =
+        std::ranges::any_of(runs, reaches) || std::ranges::any_of(reader->requests_read, reaches);
     findings_.expect(read, Rule::reader_read,
                      "worker {} was told that {} ({}) read send {} of {} ({})", asker, claim.holder,
                      claim.holder_incarnation, claim.send_count, claim.subject,

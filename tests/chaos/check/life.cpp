@@ -37,13 +37,14 @@ void read_table(Reader& in, std::vector<T>& rows) {
 }
 
 void for_each_table(auto& life, auto action) {
-  std::apply([&](auto&... tables) { (action(tables), ...); },
-             std::tie(life.sent, life.told, life.read, life.knows, life.claimed, life.judged,
-                      life.named, life.unheard, life.active, life.lively, life.purges,
-                      life.taken_in_time, life.reading, life.held, life.offsets, life.holds,
-                      life.holds_made, life.keepers, life.best_kept, life.published, life.copied,
-                      life.fetched, life.in_hand, life.rejected, life.confirmed_alone,
-                      life.disks_lost, life.requested, life.requests_taken, life.reassigned));
+  std::apply(
+      [&](auto&... tables) { (action(tables), ...); },
+      std::tie(life.sent, life.told, life.read, life.knows, life.claimed, life.judged, life.named,
+               life.unheard, life.active, life.lively, life.purges, life.taken_in_time,
+               life.reading, life.held, life.offsets, life.holds, life.holds_made, life.keepers,
+               life.best_kept, life.published, life.copied, life.fetched, life.in_hand,
+               life.rejected, life.confirmed_alone, life.disks_lost, life.requested,
+               life.requests_taken, life.reassigned, life.requests_read));
 }
 
 void write_life(Buffer& out, const Life& life) {

@@ -126,6 +126,7 @@ struct Life {
   std::vector<Fetched> fetched;
   std::vector<Requested> requested;
   std::vector<RequestTaken> requests_taken;
+  std::vector<RequestRead> requests_read;
   Findings findings;  // Of the rules that one journal is enough for.
 
   [[nodiscard]] Stamp last_version() const {

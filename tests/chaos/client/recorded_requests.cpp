@@ -5,8 +5,8 @@ namespace hearsay::chaos {
 
 // To the rules on events, such a call is a tick that need not be new.
 template <class Act>
-auto RecordedWorker::as_event(Act act) {
-  note(Calling{Call::tick});
+auto RecordedWorker::as_event(Act act, Call call) {
+  note(Calling{call});
   auto result = act();
   note_own_event(false);
   note(Returned{});
@@ -26,9 +26,14 @@ void RecordedWorker::request(WorkerId peer, std::size_t bytes, Duration patience
 }
 
 void RecordedWorker::answer_requests(unsigned reject_one_in) {
+  const auto take = [&] {
+    Result<Message> next = worker_->try_receive(From::urgent);
+    if (next) note(RequestRead{next->sender, next->id.incarnation, next->send_count});
+    return next;
+  };
   for (;;) {
     const Micros asked = wall_now();
-    const Result<Message> message = as_event([&] { return worker_->try_receive(From::urgent); });
+    const Result<Message> message = as_event(take, Call::receive);
     if (!message) return;
     const bool intact = message->is_request && message->tag == tag_for(message->send_count) &&
                         read_payload(message->payload, message->id, message->send_count, probes_);

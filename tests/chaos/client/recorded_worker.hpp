@@ -135,7 +135,7 @@ class RecordedWorker {
   template <class T>
   Result<T> returned(Result<T> result);
   template <class Act>
-  auto as_event(Act act);
+  auto as_event(Act act, Call call = Call::tick);
 
   std::unique_ptr<Journal> journal_;
   std::unique_ptr<Worker> worker_;

@@ -343,13 +343,21 @@ struct RequestTaken {
   Word is_answered;  // Else it is rejected.
 };
 
+// It comes before each `RequestTaken`.
+struct RequestRead {
+  Word sender;
+  Word incarnation;
+  Word send_count;
+};
+
 // New kinds go last, so that the journals of an earlier release can still be read.
-using Entry = std::variant<Opening, Opened, Calling, Returned, Sent, Received, Carried, Confirming,
-                           Told, Reached, Knows, Claimed, Judged, Named, Formed, Flushed, Alive,
-                           LoadEnded, Closed, Resident, Broke, Offset, Unheard, Dated, TimedOut,
-                           Refused, HoldCalled, HoldMade, KeeperNamed, BestKept, Publishing,
-                           Published, Copied, Fetched, TakenInTime, BusyUntil, Purging, Purged,
-                           Resuming, DiskLost, Polled, Rejecting, Dismissing, DismissingLoss,
-                           GivingUpQueue, Requested, RequestTaken, Reassigned, ConfirmingAlone>;
+using Entry =
+    std::variant<Opening, Opened, Calling, Returned, Sent, Received, Carried, Confirming, Told,
+                 Reached, Knows, Claimed, Judged, Named, Formed, Flushed, Alive, LoadEnded, Closed,
+                 Resident, Broke, Offset, Unheard, Dated, TimedOut, Refused, HoldCalled, HoldMade,
+                 KeeperNamed, BestKept, Publishing, Published, Copied, Fetched, TakenInTime,
+                 BusyUntil, Purging, Purged, Resuming, DiskLost, Polled, Rejecting, Dismissing,
+                 DismissingLoss, GivingUpQueue, Requested, RequestTaken, Reassigned,
+                 ConfirmingAlone, RequestRead>;
 
 }  // namespace hearsay::chaos

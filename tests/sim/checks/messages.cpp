@@ -156,7 +156,8 @@ void Messages::received(Lifetime& reader, const Message& message) {
   check_order(way, *sent);
   way.reads.push_back(sent);
   way.unconfirmed.push_back(sent);
-  if (id.track == Track::ordinary) reader.read[sent->sender] = sent->send_count;
+  if (id.track != Track::reply)
+    reader.read[sent->sender] = std::max(reader.read[sent->sender], sent->send_count);
   tally_.urgent += id.track == Track::urgent ? 1 : 0;
 
   check_knowledge(reader, *sent);

@@ -38,6 +38,11 @@ const Silences::Watcher& Silences::catch_up(const Questioner& asker) {
     const std::uint64_t before_it = watcher.cursor;
     const auto change = asker.queries.next_change(watcher.cursor, asker.computer.now());
     if (!change) break;
+    if (change->kind == Change::Kind::missed && change->cause == Cause::stalled) {
+      if (health_.joined_to_all(asker.computer, timeline_.now() - change->age.count()))
+        violate("watch", "c{} says `missed` though it has had word of all", asker.computer.index());
+      continue;
+    }
     if (change->kind == Change::Kind::missed) {
       watcher.missed_at = timeline_.now();
       if (change->cause == Cause::machine_unheard) {

@@ -77,6 +77,15 @@ void hide_records(Record type, std::vector<std::byte>& records) {
   }
 }
 
+void hide_bulletins_of(MachineId origin, std::vector<std::byte>& records) {
+  for (std::size_t at = 0; at < records.size(); at += record_size(Bytes(records).subspan(at))) {
+    if (static_cast<Record>(records[at]) != Record::bulletin) continue;
+    Reader in(Bytes(records).subspan(at + kRecordHeaderBytes));
+    BulletinDating::skip(in);
+    if (in.varint() == origin) records[at] = std::byte{UINT8_MAX};
+  }
+}
+
 void Rig::lose_records(Record type, const Computer* from) {
   network.tamper = [type, from](const Station& writer, std::vector<std::byte>& records) {
     if (from == nullptr || &writer == &from->station) hide_records(type, records);

@@ -9,6 +9,7 @@
 namespace hearsay::sim {
 
 void hide_records(Record type, std::vector<std::byte>& records);
+void hide_bulletins_of(MachineId origin, std::vector<std::byte>& records);
 
 class Rig : public Site {
  public:

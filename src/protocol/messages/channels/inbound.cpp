@@ -596,7 +596,7 @@ void Inbound::poll(Port& port) {
   if (!senders_.empty()) port.inbox.follow_reader();
   for (const WorkerId sender : senders_) {
     heard_ = heard_in_turn_ = true;
-    if (port.track() == Track::ordinary) events_.note_read(port.resident, sender);
+    if (port.track() != Track::reply) events_.note_read(port.resident, sender);
     if (port.awaits_status[sender]) owe_status(port, sender);
   }
   senders_.clear();
