@@ -11,7 +11,7 @@ Each had a fixed time that stood in for evidence. An agent called itself reliabl
 **Silence counts only up to a machine's last word. Past that, only its neighbours can speak for it. A proof must be later than what it rules out.**
 
 1. **Testimony.** A roll names the neighbours whose newest beat is 475 ms and a round trip overdue, while its agent was listening. Beats vouch for rolls, so each beat renews that, and none can hide a retraction.
-2. **Fitness.** An agent that has stalled in the last 2 s says so. It counts only for a machine that has no fit judge.
+2. **Fitness.** An agent that is starved, or has stalled in the last 2 s, says so. It counts only for a machine that has no fit judge, or to second a lone accuser.
 3. **Gone.** A late machine's judges are those in its own last link state. It is gone if most of those that are not gone miss it, or all are gone. So a lost zone is proven from its border. The gone do not count towards a majority.
 4. **Evidence** reaches to the oldest last word of any machine that is not gone. The view has this one time.
 5. **At the question,** each entry of `silent` must be borne out by its own agent's report, or the evidence must have passed that report. So must each worker that `freshest` leaves out. `freshest` and `coverage` also need the evidence to be recent enough for a lively worker. `known_by` needs none, since it has an age.

@@ -246,9 +246,9 @@ All of these still fail, and no check was changed for them.
 | Seed | Fails as | Is |
 |---|---|---|
 | 952013147 | `watch` | The product's. A machine rebooted just as it was retired, and some watches were told `missed` twice for that one boot, probably since the retirement clears the note of its last boot. A spare `missed` only makes a watcher ask again. It fails no other check |
-| 952013351 | `false flag` | The product's. Just after the heal, a machine listed its own workers' state as `machine_unheard` for a moment, in a reliable answer. By its signs that is [the second recall](bugs/second-recall-looks-unheard.md). It fails no other check |
+| 952013351 | `false flag` | The product's. Just after the heal, a machine listed its own workers' state as `machine_unheard` for a moment, in a reliable answer. By its signs that is [the second recall](bugs/fixed/second-recall-looks-unheard.md). It fails no other check |
 | 952017734 | Over 300 s of CPU | A fleet of 153 machines, like the two that were only large. It was not run to its end |
 | 952019847 | `cause` | **Not traced.** A worker that had never started was called `machine_unheard`, though its machine was heard, while too few witnesses were in reach |
-| 952019999 | `clock` | **Not traced.** An agent was unsure of a time, among clones and stepped clocks, though no wall clock had gained |
+| 952019999 | `clock` | The check's. c7 rebooted, its wall clock was stepped by 50,484 s, and it then greeted c3, which was rightly unsure of that time. Why the check had not noted the gain is not traced |
 
 A model that wrote none of them read the newest forms of `held up`, of `memory_bound` and of the lone machine's recovery. By reading, each is as strict as its promise.

@@ -1,7 +1,7 @@
 # On waking from a hypervisor's pause, expired messages are handed over and reliable answers are wrong, for up to 0.3 s until a neighbour is heard
 
 - Rank: 1
-- State: impossible
+- State: open
 - Found by: an independent tester (a model), known bugs
 - Promises: see below
 - Test: `UncheckedClock`, for all but those first moments
@@ -50,3 +50,12 @@ Making the lone one of two machines unreliable would have been one rule for all 
 **A slip.** The first version looked a holder's machine up by its public id, and so crashed once a column had been reused. Only `--churn` showed it, and that had not been swept.
 
 **What is left.** The ages that the lone one of two machines gives go by its own clock: an unknown age would excuse an optional worker, and blank every outage's length. So do all judgements of a machine's own workers, which were paused with it. Machines that are paused together check each other's clocks in vain.
+
+## A second look
+
+A reviewer (a model) noted that "a pause can come just after that too" proves too much: an answer need only be true at some moment of its call, which a round trip begun within the call ensures. So a safe rule exists, and it has not been built.
+
+| Rule | What stands in its way |
+|---|---|
+| A round trip within each call, shared by all that wait | `silent`, `freshest` and `try_receive` are promised never to wait. Each hand-over is a call of its own, so one thread would get one request or expiring message for each round trip |
+| A clock of the host, such as KVM's PTP device | We had no machine with one, so it could not be tested |

@@ -242,6 +242,25 @@ TEST(OnEvidence, AFarMachineIsNotMissedWithinARoundTrip) {
   EXPECT_EQ(wrong, 0U);
 }
 
+TEST(OnEvidence, AnAskerIsNotTheOnlyJudgeWhileAnotherKeepsStalling) {
+  Polled fleet(3);
+  Rig& rig = fleet.rig;
+  fleet.hurt = {2};
+  fleet.stall(2, 210 * kMillisecond, 230 * kMillisecond, kSecond);
+  rig.run_for(kSecond);
+  // Machine 1's rolls reach the asker only behind a queue that grows, on a link that stays up.
+  rig.network.tamper = [&](const Station& writer, std::vector<std::byte>& records) {
+    if (&writer == &rig.computers[2].station) hide_bulletins_of(1, records);
+  };
+  std::size_t wrong = 0;
+  for (int step = 0; step < 20; ++step) {
+    rig.network.path(rig.computers[1].station, rig.computers[0].station).extra_delay +=
+        150 * kMillisecond;
+    wrong += fleet.poll(100 * kMillisecond).wrong;
+  }
+  EXPECT_EQ(wrong, 0U);
+}
+
 TEST(OnEvidence, AFleetThatKeepsStallingStillSeesALoss) {
   Polled fleet(5);
   fleet.kill(4);

@@ -1,6 +1,7 @@
 // A machine's own pause must not hide a neighbour's that overlaps it.
 #include <gtest/gtest.h>
 
+#include "protocol/common/machine_context.hpp"
 #include "sim/world/rig.hpp"
 
 namespace hearsay::sim::overlapping_pauses_test {

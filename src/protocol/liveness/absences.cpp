@@ -79,8 +79,9 @@ bool Absences::is_neighbour(MachineId machine, const Routes& routes) const {
 void Absences::testify(const Roster& roster, const Routes& routes) {
   const Time now = context_.now;
   const Time listened = std::min(now - std::exchange(reviewed_at_, now), kMostListened);
-  const bool is_unfit =
+  const bool has_stalled =
       context_.awake_since != context_.started_at && now - context_.awake_since < kUnfitFor;
+  const bool is_unfit = has_stalled || context_.policy.starved;
   std::vector<MachineId>& misses = entries_[context_.self].misses;
   misses.clear();
   for (std::size_t index = 0; index < entries_.size(); ++index) {
@@ -144,7 +145,9 @@ bool Absences::is_given_up(MachineId machine, const Routes& routes) {
     Bench& bench = names(edge.to, edge.to) ? unfit : fit;
     ++(accuses(edge.to, machine) ? bench.missing : bench.others);
   }
-  if (!fit.is_empty()) return fit.convicts();
+  // The trouble may be its one accuser's, so another judge must agree, however unfit.
+  if (!fit.is_empty())
+    return fit.convicts() && (unfit.is_empty() || fit.missing + unfit.missing > 1);
   if (!unfit.is_empty()) return unfit.convicts();
   // Nobody will ever speak of it, so this machine must, as that release does.
   if (has_earlier_release) return context_.now - entries_[machine].word_at >= kMissed;
