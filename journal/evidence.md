@@ -67,3 +67,7 @@ On real processes, an asker that lost 35% of its packets was reliable 98.8% of t
 ## Why the simulator missed it
 
 `false flag` excused every listing for 5 s after any agent was starved, any link slow, or the asker cut off. That is just when these happen. `no evidence` now asks only whether the listed machine was promptly joined to most, at each step of the asker's agent and at 500 ms too. `wrong holder` does the same. The faults `throttle_third` and `lose_packets` are new.
+
+## A test that the first build failed
+
+`Distance.AnAnswerAdmitsTheLagOfAFarMachineThatItDoesNotName` was not the rule's doing. Over a way of 2.3 s the subject's ceiling arrives 5 to 13 s old, and past 12.5 s it proves nothing, so the answer is rightly `awaited`. The evidence was then 0.17 s old. At 0b717b7d it fails so with 3 of 40 values of `HEARSAY_RIG_SEED`, and any change to the wire draws again.
