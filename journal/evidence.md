@@ -55,7 +55,8 @@ In the simulator, one run each on an idle fleet, of which one machine in 25 then
 | 50 | A third run 10 ms in 900 | 98.7% | 0 | 0.96 s |
 | 50 | That, at 0b717b7d | 100% | 1,150 | 0.91 s |
 
-On real processes, an asker that lost 35% of its packets was reliable 98.8% of the time, and never wrong.
+On real processes, 30 machines on one busy host carried 12,000 messages a second, with three agents stopped for half of the time, 10 to 900 ms at once. In one run of 38 s, four healthy askers were reliable throughout and never wrong, and listed five deaths in 0.81 to 1.00 s. With two thirds of the agents on 0b717b7d that was 99.99%, and 0.85 to 0.98 s.
+An asker that lost 35% of its packets was reliable 98.8% of the time, and never wrong.
 
 ## Costs
 
