@@ -331,6 +331,18 @@ TEST_F(Checker, AReaderThatDidNotRead) {
   expect_violations({Rule::reader_read});
 }
 
+TEST_F(Checker, AReaderOfARequest) {
+  nth<Claimed>(c, 1).send_count = 4;
+  b.emplace_back(RequestRead{kA, 10, 4});
+  expect_violations({});
+}
+
+TEST_F(Checker, AReaderOfOnlyAnEarlierRequest) {
+  nth<Claimed>(c, 1).send_count = 5;
+  b.emplace_back(RequestRead{kA, 10, 4});
+  expect_violations({Rule::reader_read});
+}
+
 TEST_F(Checker, FreshestNamesItsSubject) {
   c.emplace_back(Claimed{at(400), Query::holder, kA, {10, 2}, kA, 10});
   expect_violations({Rule::freshest_leaves_out});

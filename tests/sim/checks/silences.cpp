@@ -193,7 +193,7 @@ void Silences::ask(const Questioner& asker) {
 
 void Silences::after_step(const Computer& here) {
   Time& checked_at = checked_at_[here.index()];
-  if (timeline_.now() - checked_at < kTick / 2) return;
+  if (timeline_.now() - checked_at < 12 * kMillisecond) return;
   checked_at = timeline_.now();
   check_evidence(here);
 }
