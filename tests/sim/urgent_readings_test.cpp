@@ -57,6 +57,20 @@ TEST_F(UrgentReadings, OneOfThePreviousIncarnationIsRemembered) {
   EXPECT_EQ(ids_of(settled({.previous_incarnation = true}).readers), (Ids{2, 1}));
 }
 
+TEST_F(UrgentReadings, ANomineeThatKnowsOfManyIncarnationsStillClaims) {
+  using enum Track;
+  for (const Track track : {ordinary, ordinary, ordinary, urgent, urgent}) {
+    pass(1, track);
+    restart(kSubject);
+  }
+  for (int unread = 0; unread < 2; ++unread) {
+    send(1, ordinary);
+    restart(kSubject);
+  }
+  send(1, ordinary);
+  EXPECT_EQ(settled().holders[0].stamp, rig.endpoint(kSubject).knows(kSubject));
+}
+
 TEST_F(UrgentReadings, AKeeperIsRankedByItsStateAndNotByALaterPing) {
   const Stamp shared = rig.endpoint(kSubject).tick(rig.computers[0].now());
   send(1, Track::ordinary);

@@ -185,6 +185,8 @@ void OwnClaims::claim(const Resident& resident, WorkerId subject, Extract& into)
   gather(resident, subject);
   into.start(subject);
   for (const OwnClaim& claim : claims_) {
+    // No proof rests on a claim, so what has no room is left to a canvass.
+    if (into.parts.size() == Extract::kMostParts) return;
     if (!claim.is_lost || claim.holding.send_count != 0)
       into.add_part(claim.about).add(claim.holding);
   }
