@@ -333,13 +333,13 @@ TEST_F(Checker, AReaderThatDidNotRead) {
 
 TEST_F(Checker, AReaderOfARequest) {
   nth<Claimed>(c, 1).send_count = 4;
-  b.emplace_back(RequestRead{kA, 10, 4});
+  b1.emplace_back(RequestRead{kA, 10, 4});
   expect_violations({});
 }
 
 TEST_F(Checker, AReaderOfOnlyAnEarlierRequest) {
   nth<Claimed>(c, 1).send_count = 5;
-  b.emplace_back(RequestRead{kA, 10, 4});
+  b1.emplace_back(RequestRead{kA, 10, 4});
   expect_violations({Rule::reader_read});
 }
 
