@@ -36,7 +36,7 @@ One timer is left, at the neighbours, since nothing can prove a death. The wait 
 | Any doubt spoilt every answer | The same. These two were changed together, so which did more was not measured | `silent` is in doubt only for an entry that it has |
 | Unfit judges never counted | By reading: a fleet in which all keep stalling could never see a loss | They decide if there are no others |
 | Testimony of any age | By reading: a judge's old roll could convict a machine that had been heard since | It must be 200 ms later than that machine's last word |
-| A machine with no link state here was gone at once | By reading: a new agent could list it | Not while a machine that is heard has a link to it |
+| A machine with no link state here was gone at once | By reading: a new agent could list it | Not while a machine that is heard has a link to it, or before a new agent has listened for it |
 | Likewise one whose judges all run 0b717b7d | By reading: it left the majority after 200 ms | After 475 ms. That release's faults remain for such a machine |
 | A machine testified only of those that listed it | Seed 7600140: one that listed a dead machine one way kept it in doubt | It also speaks of those that it lists |
 | Two bytes in every roll | | A flag in the head says that a roll testifies, so a calm fleet sends no more than before |

@@ -151,6 +151,10 @@ bool Absences::is_given_up(MachineId machine, const Routes& routes) {
   if (!unfit.is_empty()) return unfit.convicts();
   // Nobody will ever speak of it, so this machine must, as that release does.
   if (has_earlier_release) return context_.now - entries_[machine].word_at >= kMissed;
+  // A new agent has no link state of a machine that is starting beside it.
+  if (routes.edges_of(machine).empty() && entries_[machine].late_for < kMissed - kWordLate &&
+      context_.now - context_.started_at < kMissed)
+    return false;
   // Its state here may be missing, or older than its links.
   return !is_claimed(machine, routes);
 }
