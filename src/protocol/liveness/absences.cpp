@@ -24,6 +24,10 @@ struct Bench {
   [[nodiscard]] bool convicts() const { return missing > others; }
 };
 
+bool lists(MachineId machine, MachineId other, const Routes& routes) {
+  return std::ranges::binary_search(routes.edges_of(machine), other, {}, &LinkStates::Edge::to);
+}
+
 }  // namespace
 
 // A new agent goes on missing those that the last one did.
@@ -59,6 +63,12 @@ bool Absences::is_late(MachineId machine) const {
   return context_.now - entries_[machine].word_at > kWordLate;
 }
 
+// With no fault, TCP can hold a frame back for a round trip. A way that has grown longer has
+// a transit of only half of that.
+bool Absences::is_overdue(MachineId machine) const {
+  return context_.now - entries_[machine].word_at >= kMissed + 2 * context_.view.transit(machine);
+}
+
 bool Absences::names(MachineId judge, MachineId machine) const {
   return std::ranges::binary_search(entries_[judge].misses, machine);
 }
@@ -71,8 +81,7 @@ bool Absences::accuses(MachineId judge, MachineId machine) const {
 // Others take this machine for its judge if either one's link state lists the other.
 bool Absences::is_neighbour(MachineId machine, const Routes& routes) const {
   return context_.topology.is_neighbour(machine) || routes.is_listed_by(machine) ||
-         std::ranges::binary_search(routes.edges_of(context_.self), machine, {},
-                                    &LinkStates::Edge::to);
+         lists(context_.self, machine, routes);
 }
 
 // It also speaks of machines that its own fleet lacks, since another's may have them.
@@ -90,9 +99,7 @@ void Absences::testify(const Roster& roster, const Routes& routes) {
     const Time heard_at = roster.heard_at(machine);
     entry.word_at = heard_at != 0 ? heard_at + roster.transit(machine) : kLongAgo;
     entry.late_for = is_late(machine) ? entry.late_for + listened : 0;
-    // With no fault, TCP can hold a frame back for a round trip.
-    const bool is_missed = entry.late_for >= kMissed - kWordLate &&
-                           now - entry.word_at >= kMissed + roster.transit(machine) &&
+    const bool is_missed = entry.late_for >= kMissed - kWordLate && is_overdue(machine) &&
                            is_neighbour(machine, routes);
     if ((is_missed || (is_unfit && machine == context_.self)) && misses.size() < kMostMissed)
       misses.push_back(machine);
@@ -135,22 +142,24 @@ bool Absences::is_claimed(MachineId machine, const Routes& routes) {
 bool Absences::is_given_up(MachineId machine, const Routes& routes) {
   Bench fit;
   Bench unfit;
-  bool has_earlier_release = false;
+  Bench earlier;  // They run a release that does not testify, and go by their links.
   for (const LinkStates::Edge edge : routes.edges_of(machine)) {
     if (edge.to >= entries_.size() || gone_[edge.to]) continue;
     if (!entries_[edge.to].testifies) {
-      has_earlier_release = true;
+      ++(lists(edge.to, machine, routes) ? earlier.others : earlier.missing);
       continue;
     }
     Bench& bench = names(edge.to, edge.to) ? unfit : fit;
     ++(accuses(edge.to, machine) ? bench.missing : bench.others);
   }
   // The trouble may be its one accuser's, so another judge must agree, however unfit.
+  const bool is_alone = unfit.is_empty() && earlier.is_empty();
   if (!fit.is_empty())
-    return fit.convicts() && (unfit.is_empty() || fit.missing + unfit.missing > 1);
+    return fit.convicts() && (is_alone || fit.missing + unfit.missing + earlier.missing > 1);
   if (!unfit.is_empty()) return unfit.convicts();
-  // Nobody will ever speak of it, so this machine must, as that release does.
-  if (has_earlier_release) return context_.now - entries_[machine].word_at >= kMissed;
+  // Nobody will speak of it, and no judge could have missed it sooner.
+  if (!is_overdue(machine)) return false;
+  if (!earlier.is_empty()) return true;
   // A new agent has no link state of a machine that is starting beside it.
   if (routes.edges_of(machine).empty() && entries_[machine].late_for < kMissed - kWordLate &&
       context_.now - context_.started_at < kMissed)

@@ -43,6 +43,7 @@ class Absences {
   void testify(const Roster& roster, const Routes& routes);
   void judge(const Routes& routes, std::span<const MachineId> machines);
   [[nodiscard]] bool is_late(MachineId machine) const;
+  [[nodiscard]] bool is_overdue(MachineId machine) const;
   [[nodiscard]] bool is_neighbour(MachineId machine, const Routes& routes) const;
   [[nodiscard]] bool names(MachineId judge, MachineId machine) const;
   [[nodiscard]] bool accuses(MachineId judge, MachineId machine) const;
