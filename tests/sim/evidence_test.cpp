@@ -5,7 +5,6 @@
 
 #include <ranges>
 
-#include "protocol/gossip/dating.hpp"
 #include "sim/world/agent_process.hpp"
 #include "sim/world/rig.hpp"
 
@@ -111,16 +110,6 @@ class Polled {
 
   Time threshold_;
 };
-
-// An agent skips a type that it does not know.
-void hide_bulletins_of(MachineId origin, std::vector<std::byte>& records) {
-  for (std::size_t at = 0; at < records.size(); at += record_size(Bytes(records).subspan(at))) {
-    if (static_cast<Record>(records[at]) != Record::bulletin) continue;
-    Reader in(Bytes(records).subspan(at + kRecordHeaderBytes));
-    BulletinDating::skip(in);
-    if (in.varint() == origin) records[at] = std::byte{UINT8_MAX};
-  }
-}
 
 std::size_t troubled_size() {
   const char* given = std::getenv("HEARSAY_MACHINES");
@@ -250,6 +239,25 @@ TEST(OnEvidence, AFarMachineIsNotMissedWithinARoundTrip) {
   std::size_t wrong = fleet.poll(1100 * kMillisecond).wrong;
   for (const std::size_t near : {0, 1}) network.release(far, fleet.rig.computers[near].station);
   wrong += fleet.poll(3 * kSecond).wrong;
+  EXPECT_EQ(wrong, 0U);
+}
+
+TEST(OnEvidence, AnAskerIsNotTheOnlyJudgeWhileAnotherKeepsStalling) {
+  Polled fleet(3);
+  Rig& rig = fleet.rig;
+  fleet.hurt = {2};
+  fleet.stall(2, 210 * kMillisecond, 230 * kMillisecond, kSecond);
+  rig.run_for(kSecond);
+  // Machine 1's rolls reach the asker only behind a queue that grows, on a link that stays up.
+  rig.network.tamper = [&](const Station& writer, std::vector<std::byte>& records) {
+    if (&writer == &rig.computers[2].station) hide_bulletins_of(1, records);
+  };
+  std::size_t wrong = 0;
+  for (int step = 0; step < 20; ++step) {
+    rig.network.path(rig.computers[1].station, rig.computers[0].station).extra_delay +=
+        150 * kMillisecond;
+    wrong += fleet.poll(100 * kMillisecond).wrong;
+  }
   EXPECT_EQ(wrong, 0U);
 }
 
