@@ -262,6 +262,26 @@ class MovedAmongNine : public RefoundedAmong<9> {
   const Machines all{0, 1, 2, 3, 4, 5, 6, 7, 8};
 };
 
+// Its record is a prefix of the fleet's, and has the stay of its copy.
+TEST_F(MovedAmongNine, ADiskThatMissedABlackoutAndARecoveryNeedsNoOperator) {
+  const Stamp saved = publish_and_wait(0, "precious");
+  rig.run_for(2 * kSecond);
+  power_off(all);
+  for (const std::size_t machine : all) {
+    if (machine != kLast) boot(machine);
+  }
+  rig.run_for(5 * kSecond);
+  recover_on(0);
+  rig.run_for(3 * kSecond);
+  give(with_forced_move(rig.computers[0].in_force(), 0, 1), {0});
+  rig.run_for(3 * kSecond);
+  expect_agents_to_ask();
+  boot(kLast);
+  rig.run_for(10 * kSecond);
+  EXPECT_TRUE(asking.empty());
+  expect_sure(0, 0, saved);
+}
+
 TEST_F(MovedAmongNine, AWholeSetThatLosesItsRecordsKeepsItsCopies) {
   const Stamp saved = publish_and_wait(0, "precious");
   const std::set<std::size_t> members = keeping();

@@ -25,6 +25,21 @@ bool may_have_branched(const FleetRecord& record, EntryNumber after) {
 
 }  // namespace
 
+StrangeCopies::StrangeCopies(Context& context, RecordService& record, Store& store)
+    : context_(context), record_(record), store_(store) {
+  for (const RecordedWorker& worker : record.current().workers) {
+    if (worker.moves != 0)
+      ends_before_scan_[worker.owner] = first_incarnation_of(worker.next_moves());
+  }
+}
+
+bool StrangeCopies::lacked_stay(const CopyLabel& label, const RecordedWorker& worker) const {
+  if (record_.provenance() == Provenance::none) return true;
+  if (!before_scan_) return consensus::is_beyond(label.stamp.incarnation, worker);
+  const auto end = ends_before_scan_.find(worker.owner);
+  return end == ends_before_scan_.end() || label.stamp.incarnation >= end->second;
+}
+
 void StrangeCopies::raise_moves(const RecordedWorker& worker, Incarnation above) {
   if (context_.now < raise_at_ || !raising_.insert(worker.id).second) return;
   EditWorker edit{worker.revision, worker.as_listed()};
@@ -37,16 +52,20 @@ void StrangeCopies::raise_moves(const RecordedWorker& worker, Incarnation above)
                   });
 }
 
-void StrangeCopies::ask_operator(std::string_view whose) {
+void StrangeCopies::ask_operator(std::string_view whose, bool is_about_branch) {
   if (!record_.doubt_copies() || context_.failure) return;
-  context_.failure = {
-      Errc::superseded,
-      fmt::format(
-          "this disk has state of {} that no record accounts for, and that could pass for "
-          "newer than what has been saved since. If its copies are from before the fleet was "
-          "founded again, recovered or restored, move this machine's state folder aside. If "
-          "only records were lost, make an empty file `keep-copies` in that folder",
-          whose)};
+  const std::string_view advice =
+      is_about_branch
+          ? "If most witnesses were restored from backups, and that worker has saved since, move "
+            "this machine's state folder aside. Otherwise this may be its only copy: make an empty "
+            "file `keep-copies` in that folder"
+          : "If its copies are from before the fleet was founded again, recovered or restored, "
+            "move this machine's state folder aside. If only records were lost, make an empty file "
+            "`keep-copies` in that folder";
+  context_.failure = {Errc::superseded,
+                      fmt::format("this disk has state of {} that no record accounts for, and that "
+                                  "could pass for newer than what has been saved since. {}",
+                                  whose, advice)};
 }
 
 // A copy that this agent took came with a record that has its stay, or soon will.
@@ -59,8 +78,9 @@ void StrangeCopies::look_at(const auto& versions) {
   for (const auto& [key, version] : versions) {
     if (version.stored_at != kLongAgo || !version.written.is_of_later_stay()) continue;
     const RecordedWorker* worker = record.workers.find(key.first);
-    // The record that lay beside it may have lacked its stay, though this one has a twin of that.
-    const bool may_be_twin = worker != nullptr && worker->set.is_scattered() &&
+    doubt.lacks_stay = worker != nullptr && lacked_stay(version.written, *worker);
+    // This record may have a twin of that stay.
+    const bool may_be_twin = doubt.lacks_stay && worker->set.is_scattered() &&
                              worker->revision > doubt.entry &&
                              may_have_branched(record, doubt.entry);
     if ((doubts_all && names_no_history(version.written)) || may_be_twin ||
@@ -90,11 +110,12 @@ bool StrangeCopies::vet(Store::Key key, Doubt& doubt) {
   if (worker == nullptr || worker->retired) return awaits_record;
   const bool is_unknown =
       names_no_history(version->written) && record_.provenance() != Provenance::word;
-  const bool may_be_of_branch = record_.provenance() != Provenance::word && worker->has_had_set &&
-                                may_have_branched(record, doubt.entry);
-  if (may_be_of_branch || (is_unknown && consensus::could_outrank_a_save(incarnation, *worker) &&
-                           may_bury(doubt, *worker))) {
-    ask_operator(worker->name);
+  const bool is_stray = is_unknown && consensus::could_outrank_a_save(incarnation, *worker) &&
+                        may_bury(doubt, *worker);
+  const bool may_be_of_branch = doubt.lacks_stay && record_.provenance() != Provenance::word &&
+                                worker->has_had_set && may_have_branched(record, doubt.entry);
+  if (is_stray || may_be_of_branch) {
+    ask_operator(worker->name, !is_stray);
     return true;
   }
   if (!consensus::is_beyond(incarnation, *worker)) return awaits_record;
@@ -123,6 +144,7 @@ void StrangeCopies::review() {
   if (!store_.is_open()) return;
   if (!std::exchange(has_seen_all_, !store_.is_blind())) look_at(store_.versions());
   before_scan_.reset();
+  ends_before_scan_.clear();
   for (auto next = doubts_.begin(); next != doubts_.end();)
     next = vet(next->first, next->second) ? std::next(next) : doubts_.erase(next);
   bool is_any_left = !doubts_.empty() || store_.is_taking_over();
