@@ -314,8 +314,10 @@ TEST(RecordKeepers, ADiskFromAnotherHistoryIsReportedAndNotFollowed) {
   EXPECT_EQ(fleet[0].keeper->rivals() + fleet[5].keeper->rivals(), 0);
 }
 
-TEST(RecordKeepers, TwoDisksOfAnAbandonedBranchDoNotPassForTheLatest) {
-  Settled fleet(3);
+void expect_abandoned_branch_not_to_pass(Level level) {
+  RecordTuning tuning;
+  tuning.levels.founding = level;
+  Settled fleet(make_fleet(3, 3), tuning);
   const auto back_up = [&] {
     fleet.timeline.run_for(kSecond);
     return std::array{fleet[0].disk.record(), fleet[1].disk.record(), fleet[2].disk.record()};
@@ -336,6 +338,15 @@ TEST(RecordKeepers, TwoDisksOfAnAbandonedBranchDoNotPassForTheLatest) {
   EXPECT_TRUE(fleet.has_warned_of("another history"));
   ASSERT_TRUE(fleet[2].keeper->recover());
   EXPECT_TRUE(fleet.settle());
+}
+
+TEST(RecordKeepers, TwoDisksOfAnAbandonedBranchDoNotPassForTheLatest) {
+  expect_abandoned_branch_not_to_pass(kLevel9);
+}
+
+// Only what a snapshot has can then show it.
+TEST(RecordKeepers, TwoDisksOfAnAbandonedBranchDoNotPassWithoutSeams) {
+  expect_abandoned_branch_not_to_pass(kLevel8);
 }
 
 TEST(RecordKeepers, ThreeMachinesAllAgreeToAFourth) {

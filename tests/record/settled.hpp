@@ -13,7 +13,8 @@ using Indices = std::vector<std::size_t>;
 class Settled : public Chamber {
  public:
   explicit Settled(std::size_t machines) : Settled(make_fleet(machines, machines)) {}
-  explicit Settled(Fleet fleet) : Chamber(std::move(fleet)) {
+  explicit Settled(Fleet fleet, const RecordTuning& the_tuning = {})
+      : Chamber(std::move(fleet), 1, the_tuning) {
     EXPECT_TRUE(settle());
     timeline.run_for(kSecond);
   }
