@@ -3,8 +3,10 @@
 
 #include <bitset>
 
+#include "base/pool.hpp"
 #include "knowledge/difference.hpp"
 #include "protocol/common/context.hpp"
+#include "protocol/common/seams.hpp"
 #include "protocol/links/link_health.hpp"
 #include "protocol/links/link_window.hpp"
 #include "protocol/links/offer_book.hpp"
@@ -168,6 +170,9 @@ struct Link {
   // Records for the next frames. Bulk segments go last, and only so many at a time.
   Buffer control;
   std::size_t control_limit = kMaxControlBytes;
+  // For a window that only express segments have room in.
+  enum Sharer : std::uint8_t { kExpress, kOthers };
+  WeightedTurns<2> turns{{3, 1}};
   SegmentQueue express;
   SegmentQueue small;
   Buffer bulk;
@@ -199,6 +204,7 @@ struct Link {
   std::vector<std::uint64_t> wanted;
   std::uint64_t told_digest = 0;
   std::optional<std::uint64_t> founding;  // The peer's, by its last word.
+  Branch branch;                          // Likewise.
   std::uint64_t told_rested = 0;
   std::uint64_t lacked_entry = 0;  // The peer's rest of ids, if this end had not come so far.
   bool owes_names = false;
