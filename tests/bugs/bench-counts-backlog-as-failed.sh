@@ -8,7 +8,7 @@
 # CONTROL=1 has the same stalls, but they end with the load.
 #
 # Cause (read, and shown by `failed_by_cause`): bench/load/stage.hpp, `last_deadline`, and `Courier::settle`, which counts these in `failed`.
-# Not in CI: its set-up is not known to be steady on a busy host.
+# Not in CI: it needs idle cores.
 . "$(dirname "$0")/common.sh"
 PYTHONDONTWRITEBYTECODE=1 PYTHONPATH=$HERE python3 - "$H" "${SHARE:-1}" <<'END'
 import json, os, re, subprocess, sys, time, scale_kit

@@ -5,7 +5,7 @@
 # Likely cause: the senders' links turn late, so `Relay::choose` steps aside through the bystander's machine. That puts about 1 MB of the burst on its link, into the same full queue, where TCP then seems to time out.
 # With HEARSAY_TUNING=answer_within=1s, under which links are hardly ever late, it is rare.
 # CONTROL=1 gives the queue 20 ms instead of 2.
-# Not in CI: its set-up is not known to be steady on a busy host.
+# Not in CI: it needs idle cores.
 . "$(dirname "$(realpath "$0")")/common.sh"
 build probe "$HERE/load_probe.cpp"
 H=$H R=$R PYTHONDONTWRITEBYTECODE=1 PYTHONPATH=$HERE python3 - <<'P'

@@ -5,7 +5,7 @@
 # An `agent_memory` of 2 GiB doubles that, and nothing that was tried gives more. A `max_message_bytes` of 64 KiB cuts it to 256 KB.
 # Likely cause: no window follows the round trip. A session gets a part of `stream_bytes` (`StreamMemory::offer`), up to `lane_bytes`, and a receiver grants only from its ring (room_grants.cpp).
 # CONTROL=1 gives the link a rate of 100 Mbit/s, at which the window is enough.
-# Not in CI: its set-up is not known to be steady on a busy host.
+# Not in CI: it needs idle cores.
 . "$(dirname "$(realpath "$0")")/common.sh"
 build probe "$HERE/load_probe.cpp"
 H=$H R=$R PYTHONDONTWRITEBYTECODE=1 PYTHONPATH=$HERE python3 - <<'P'

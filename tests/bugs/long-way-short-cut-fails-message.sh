@@ -1,6 +1,7 @@
 #!/bin/bash
 # Expected: a partition that ends within `delivery_timeout`, which is 5 s, fails no message. Two machines have a round trip of 1.4 s. Three
 # times, the wire is cut for about 4.8 s, and a message is sent as that begins. CONTROL=1 has a round trip of 20 ms.
+# Not in CI: it takes a minute or more.
 . "$(dirname "$(realpath "$0")")/common.sh"
 halves 2 "$([ -n "$CONTROL" ] && echo 10 || echo 700)" 0 --workers 2
 "$H" receive --as w1 >/dev/null 2>&1 & PIDS+=($!); disown

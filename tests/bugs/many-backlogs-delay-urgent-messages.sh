@@ -11,7 +11,7 @@
 # links also overflow the queue, and an express segment then waits for every resent packet ahead of it.
 #
 # CONTROL=1 leaves the streams out.
-# Not in CI: its set-up is not known to be steady on a busy host.
+# Not in CI: it needs idle cores.
 source "$(dirname "$0")/common.sh"
 R=$R/run PYTHONPATH=$HERE python3 -B -u - "$PREFIX" <<'PY'
 from limits_kit import *

@@ -9,7 +9,7 @@
 #
 # Cause (read): as in frozen-disk-blocks-log-fail-over.sh. `Lookups::advance` takes the newest head that any member has, and `SetChanges::on_read` makes it a goal,
 # though the other members' answers show that it was never saved. `SetChanges::last_progress` then counts each page as progress.
-# Not in CI: its set-up is not known to be steady on a busy host.
+# Not in CI: it takes a minute or more.
 . "$(dirname "$0")/common.sh"
 build logger "$HERE/history_kit.hpp"
 unshare -n sleep 1d & PIDS+=($!); disown; FAR="nsenter -n -t $!"; sleep 0.3; ip link add near type veth peer name far netns $! || exit 99

@@ -5,7 +5,7 @@
 # Cause: every new session counts as resuming (sessions/peer_modes.cpp), and `ResumptionPace` holds all of them together to four windows
 # in 100 ms, growing by a sixth each time, whatever is idle. The backlog that it makes then keeps them resuming.
 # With HEARSAY_TUNING=resumption_round=1ms this holds. It is the likely cause of `full-host-has-a-long-tail`.
-# Not in CI: its set-up is not known to be steady on a busy host.
+# Not in CI: it needs idle cores.
 . "$(dirname "$0")/common.sh"
 build load <<'CPP'
 #include <hearsay/hearsay.hpp>

@@ -11,7 +11,7 @@
 # the comment there forbids. m1 is told that bound, and places m2's earlier instants too late. Roster::update keeps the latest for good.
 # How the error reaches m0 was not traced.
 # CONTROL=1 has m1's pause 3 s sooner, so that they do not overlap.
-# Not in CI: its set-up is not known to be steady on a busy host.
+# Not in CI: it needs idle cores.
 . "$(dirname "$(realpath "$0")")/common.sh"
 g++ -O1 -shared -fPIC -x c++ - -o behind.so <<'X' || exit 99
 #include <dlfcn.h>

@@ -1,6 +1,7 @@
 #!/bin/bash
 # Expected: no message to a running receiver times out while some route leads to it. Twenty machines are cut down to a random tree. For 20 s
 # each one's worker then sends to every other. CONTROL=1 has eight machines.
+# Not in CI: it needs idle cores.
 . "$(dirname "$(realpath "$0")")/common.sh"
 PYTHONDONTWRITEBYTECODE=1 PREFIX=$PREFIX HERE=$HERE R=$R PYTHONPATH=$HERE python3 -u - <<'EOF'
 from logs_kit import *

@@ -1,6 +1,7 @@
 #!/bin/bash
 # Expected: `waited` is the time since the send. m1's agent is stopped, and a hypervisor pauses that machine for 3 s, with its clocks. (Here: a
 # preloaded library holds them back.) w1 sends after that, and the agent starts. CONTROL=1 lets the clocks run on.
+# Not in CI: pause-and-long-cut-hand-over-expired.sh has its cause.
 . "$(dirname "$(realpath "$0")")/common.sh"
 guests; export GUEST
 PYTHONDONTWRITEBYTECODE=1 PREFIX=$PREFIX HERE=$HERE R=$R PYTHONPATH=$HERE python3 -u - <<'EOF'

@@ -10,7 +10,7 @@
 #
 # Cause (read): `LogGate::pull_for_all` (src/protocol/state/log_gate.cpp) serves the head that lacks least first, and only one that lacks much, however slow
 # its source is. The pull from m0 also keeps the machine's stretches for getting. So each member of w0's set takes no other large commit meanwhile.
-# Not in CI: its set-up is not known to be steady on a busy host.
+# Not in CI: it needs idle cores.
 . "$(dirname "$0")/common.sh"
 build logger "$HERE/history_kit.hpp"; build big <<'C'
 #include <hearsay/hearsay.hpp>

@@ -11,7 +11,7 @@
 # that `for_large` keeps back. StreamMemory::offer then gives `room = 0`. `fits` sends the request to the bulk lane, which has no room.
 #
 # CONTROL=1 leaves the backlog out.
-# Not in CI: its set-up is not known to be steady on a busy host.
+# Not in CI: it needs idle cores.
 source "$(dirname "$0")/common.sh"
 R=$R/run PYTHONPATH=$HERE python3 -B -u - "$PREFIX" <<'PY'
 from limits_kit import *

@@ -7,7 +7,7 @@
 #   V=later    Its file `record` is the backup's, and it boots after the fleet has lost three witnesses' disks and been recovered.
 #   V=cut      It was only cut off, and never boots. Nothing is moved again or recovered.
 # CONTROL=1 empties its disk before it returns.
-# Not in CI: its set-up is not known to be steady on a busy host.
+# Not in CI: branch-gives-way-unnoticed.sh has its cause.
 . "$(dirname "$(realpath "$0")")/common.sh"
 PYTHONDONTWRITEBYTECODE=1 PREFIX=$PREFIX R=$R PYTHONPATH=$HERE python3 -u - <<'EOF'
 from operator_lab import *
