@@ -1,6 +1,5 @@
 #!/bin/bash
 # Expected: the dashboard tells a clean stop from a loss. m2's agent stops cleanly, and a dashboard starts after that. CONTROL=1 starts it before.
-# Not in CI: its set-up is not known to be steady on a busy host.
 . "$(dirname "$(realpath "$0")")/common.sh"
 PYTHONDONTWRITEBYTECODE=1 PREFIX=$PREFIX HERE=$HERE R=$R PYTHONPATH=$HERE python3 -u - <<'EOF'
 from operator_lab import *

@@ -5,7 +5,7 @@
 # Steps: one machine. The reader is busy for 36 s, and its urgent queue is full, so 40 messages wait at the sender. Each `waited` is compared with a bound from the same clock.
 # Cause: Letterhead::way is a ShortSpan (ipc/labels.hpp), which keeps 11 bits and rounds up.
 # CONTROL=1 sends them on the ordinary track, where they wait as long, but in the queue.
-# Not in CI: its set-up is not known to be steady on a busy host.
+# Not in CI: it judges to a few milliseconds.
 . "$(dirname "$0")/common.sh"
 init --machines 1 --workers 2; agents 1
 PYTHONDONTWRITEBYTECODE=1 PYTHONPATH=$PREFIX/python timeout 90 python3 - <<'PY'
