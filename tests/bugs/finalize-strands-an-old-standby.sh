@@ -2,6 +2,7 @@
 # Expected: `fleet finalize` refuses while a machine has the old release, or its standby says that it cannot start. A fleet is founded by
 # 0b717b7d, whose install is in OLD_PREFIX, and every agent is upgraded. m0 has a standby of that release. Somebody finalizes, and m0's agent
 # stops. CONTROL=1 does not finalize.
+# Not in CI: it needs the last release.
 . "$(dirname "$(realpath "$0")")/common.sh"
 PYTHONDONTWRITEBYTECODE=1 PREFIX=$PREFIX HERE=$HERE R=$R PYTHONPATH=$HERE python3 -u - <<'EOF'
 from operator_lab import *

@@ -7,6 +7,7 @@
 # Cause (read): reads share a queue with write jobs, each of which syncs up to 16 files in turn, so each stretch waits for a whole job. Such a job used to count as hung, and PagePulls went
 #   to another keeper. Now it never does, and a pull stays with its first source (this disk, or the hint) however slow.
 # CONTROL=1: the same slow disk, with the eight logs idle.
+# Not in CI: its disk is a FUSE file system.
 . "$(dirname "$(realpath "$0")")/common.sh"
 cat > case.py <<'PY'
 from logs_kit import *
