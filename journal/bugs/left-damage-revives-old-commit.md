@@ -1,18 +1,20 @@
-# A read by incarnation can give an older commit as the last, if a replaced log was damaged on all three machines
+# After a damaged log is left behind, a returning disk can give an older commit as its last
 
 - Rank: 1
 - State: open
-- Found by: an independent tester (a model)
-- Promises: J4
-- Test: none yet
+- Found by: an independent tester (a model), on real programs
+- Promises: J4. It takes the same bad page on all three keepers
+- Test: none yet, for what is left
 - Cost: none
 
 ## How it shows
 
-Among five machines, a log saves one commit, a keeper goes off, and it saves two more. A successor replaces the log. The old log's last page goes bad on its three keepers, and a change of set leaves that incarnation behind. The absent keeper then returns, as the worker's new home. Every machine gives the first of the three commits as that incarnation's last, as sure.
-
-It came with [the fix for a bad page of a replaced log](fixed/bad-page-of-replaced-log-stops-saves.md). 0b717b7d stays stuck at the save instead.
+A keeper is off while a log saves two more commits. A successor replaces the log. Its last page goes bad on all three keepers, so a change of set [leaves that incarnation behind](fixed/bad-page-of-replaced-log-stops-saves.md). The absent keeper returns as the worker's home, and `--incarnation` gives its older commit as the last. The newest state stays right.
 
 ## Cause
 
-By reading, `can_leave_damage_behind` drops an incarnation when no member has an older commit of it, and leaves no trace. A replacement's head has no `outlives_earlier`, so `SetReading::is_outlived` has nothing to go by when a former member brings one.
+Leaving it behind leaves no trace, unless a later head outlives it.
+
+## What is fixed
+
+A log that replaces a log now always does, and the tester's script holds. By reading, the fault remains where the log was replaced by published state, or by a worker of 0b717b7d. A published version has no room for that mark, so the record would have to keep it.
