@@ -1,10 +1,10 @@
 #!/bin/bash
 # Rank 1, but it takes one bad page on all three keepers. J4: a read by incarnation gives its last commit. The fix of bad-page-of-replaced-log-stops-saves
 #   brings returning-disk-revives-old-commit back.
-# Steps: five machines. A log saves one commit; a keeper powers off; it saves two more. A successor replaces the log (open_log with `replaces`). The old log's last page
+# Steps: five machines. A log saves one commit; a keeper powers off; it saves two more. A successor replaces the log by published state (with BY_LOG=1 by a log, which holds). The old log's last page
 #   goes bad on its three keepers, one reboots, and the change of set leaves that incarnation behind. The absent keeper returns, as the worker's new home. Every machine
 #   now gives the first of the three saved commits as that incarnation's last, as sure.
-# Cause: can_leave_damage_behind drops an incarnation when no *member* has an older commit of it, and leaves no trace. A replacement's head has no outlives_earlier,
+# Cause: can_leave_damage_behind drops an incarnation when no *member* has an older commit of it, and leaves no trace. A published version has no outlives_earlier,
 #   so SetReading::is_outlived has nothing to go by when a former member brings one.
 # CONTROL=1: no damage; all three are given.
 . "$(dirname "$(realpath "$0")")/common.sh"
@@ -17,7 +17,9 @@ away = next(m for m in home.keepers("counter") if m is not home); away.power_off
 assert w.save(100) and w.save(100); last = w.stamp; time.sleep(1); keepers = home.keepers("counter"); say("away", away, "keepers", keepers)
 files = [f for m in keepers for f in glob.glob(m.disk + "/logs-*/*")]; w.worker.close()
 def anew():
-    worker = home.worker("counter", timeout=20); stamp = worker.read_log(worker.id, 20).stamp; log = worker.open_log(20, replaces=stamp)
+    worker = home.worker("counter", timeout=20)
+    if not os.environ.get("BY_LOG"): worker.wait_for_copies(worker.publish(b"anew"), 15); return worker.close()
+    stamp = worker.read_log(worker.id, 20).stamp; log = worker.open_log(20, replaces=stamp)
     log.append(b"anew"); worker.wait_for_copies(log.commit(), 15); worker.close()
 anew()
 if not CONTROL:
