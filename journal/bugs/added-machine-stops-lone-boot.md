@@ -4,7 +4,7 @@
 - State: impossible
 - Found by: an independent tester (a model), whose part was the core
 - Promises: R2, R3
-- Test: `OutgrownBackup.DeniesNothingWhileItsFileListsTheOthers` shows the other side
+- Test: tests/bugs/added-machine-stops-lone-boot.sh, expected to fail. `OutgrownBackup.DeniesNothingWhileItsFileListsTheOthers` shows the other side
 - Cost: none
 
 ## How it showed, and its cause

@@ -4,7 +4,7 @@
 - State: impossible
 - Found by: an independent tester (a model), known
 - Promises: K12
-- Test: `UnheardEntries.TheAgeOfAStarvedMachinesRowIsTrue` checks the ages
+- Test: none. It did not show when it was staged. `UnheardEntries.TheAgeOfAStarvedMachinesRowIsTrue` checks the ages
 - Cost: none
 
 ## How it showed
@@ -40,3 +40,7 @@ That helps, but the script still fails. It was dropped, since it sends whole row
 ## The limit
 
 No protocol gets a row out of an agent that does not run, so the manual now gives the second as a target, and the age as the promise. That was checked on real processes, with 1,008 workers and one agent on 2% of a core. Of 4,848 answers, 197 had an age over 1 s, and none lacked an event that was older than its age.
+
+## Staged
+
+A model ran the earlier script again, with the agent stopped for 98 ms in every 100 in place of the CPU quota, and it did not show. No age was over 0.82 s.

@@ -3,7 +3,7 @@
 - Rank: 2
 - State: open
 - Found by: an independent tester (a model)
-- Test: none yet
+- Test: tests/bugs/busy-logs-starve-a-larger-commit.sh, expected to fail, which CI does not run
 - Cost: none
 
 ## How it shows

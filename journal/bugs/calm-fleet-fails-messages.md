@@ -3,7 +3,7 @@
 - Rank: 2
 - State: open
 - Found by: an independent reader (a model), who gathered it from the journal and did not run it
-- Test: none
+- Test: tests/bugs/bench-counts-backlog-as-failed.sh, expected to fail, which CI does not run. It stages the likely cause of the failed messages alone
 - Cost: none
 
 ## How it shows

@@ -4,7 +4,7 @@
 - State: impossible
 - Found by: an independent tester (a model), leads2
 - Promises: N11, U11
-- Test: tests/python/test_starts.py; `WaitingAgents.OneThatIsCutOffSaysThatItsNumbersWillRunOut` in tests/sim/waiting_agents_test.cpp
+- Test: tests/bugs/cut-runs-out-of-incarnations.sh, expected to fail. Also tests/python/test_starts.py; `WaitingAgents.OneThatIsCutOffSaysThatItsNumbersWillRunOut` in tests/sim/waiting_agents_test.cpp
 - Cost: none
 
 ## How it showed

@@ -3,7 +3,7 @@
 - Rank: 3
 - State: open
 - Found by: an independent tester (a model)
-- Test: none
+- Test: tests/bugs/damaged-log-backup-blames-machines.sh, expected to fail
 - Cost: `hearsay log read` names the cause and the cure
 
 ## How it shows

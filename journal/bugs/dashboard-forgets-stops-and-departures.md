@@ -3,7 +3,7 @@
 - Rank: 3
 - State: open
 - Found by: an independent tester (a model)
-- Test: none yet
+- Test: tests/bugs/dashboard-forgets-stops-and-departures.sh, expected to fail
 - Cost: none
 
 ## How it shows
@@ -15,3 +15,5 @@
 ## Cause
 
 An agent tells that a machine is `stopping` only while it hears it, and an incident has no mark for a stop. So only a dashboard that was running knows. The other two were not traced.
+
+The script stages only the clean stop.

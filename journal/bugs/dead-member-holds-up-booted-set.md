@@ -4,7 +4,7 @@
 - State: impossible
 - Found by: the simulator, at seed 5056 of `--churn`
 - Promises: none: S5 and S6 state the wait and its cure
-- Test: `DeadMember.HoldsUpASetWhoseOthersHaveBootedUntilItIsWrittenOff`
+- Test: tests/bugs/dead-member-holds-up-booted-set.sh, expected to fail. `DeadMember.HoldsUpASetWhoseOthersHaveBootedUntilItIsWrittenOff`
 - Cost: none
 
 ## How it showed

@@ -3,7 +3,7 @@
 - Rank: 3
 - State: open
 - Found by: a model, timing the release
-- Test: none. `hearsay bench --workers 128 --rate 27000 --pattern uniform --payload 128 --warmup 1 --seconds 2`, on 32 idle cores
+- Test: tests/bugs/new-sessions-throttle-live-load.sh, expected to fail, which CI does not run. It stages the likely cause. `hearsay bench --workers 128 --rate 27000 --pattern uniform --payload 128 --warmup 1 --seconds 2`, on 32 idle cores
 - Cost: seen at 3.5 million messages a second on one host, where nothing was lost
 
 ## How it showed

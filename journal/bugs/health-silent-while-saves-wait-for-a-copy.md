@@ -3,7 +3,7 @@
 - Rank: 3
 - State: open
 - Found by: an independent tester (a model)
-- Test: none yet
+- Test: tests/bugs/health-silent-while-saves-wait-for-a-copy.sh, expected to fail
 - Cost: none
 
 ## How it shows

@@ -3,7 +3,7 @@
 - Rank: 2
 - State: open
 - Found by: an independent reader (a model), who gathered it from the journal and did not run it
-- Test: none
+- Test: tests/bugs/hung-disk-holds-spilled-messages.sh, expected to fail, which CI does not run
 - Cost: none
 
 ## How it shows
@@ -11,3 +11,7 @@
 A hung disk holds spilled messages with no outcome and no limit.
 
 Sources: [leads](../leads.md), no. 21; [faults](../../docs/reference/faults.md).
+
+## Staged
+
+A model has since staged this on the real programs of 0b717b7d. After 30 s, 5 of 200 messages had arrived, and the last had no outcome.

@@ -4,7 +4,7 @@
 - State: impossible
 - Found by: an independent tester (a model), leads from reading
 - Promises: K2, K3
-- Test: none
+- Test: tests/bugs/knows-falls-when-column-is-reused.sh, expected to fail
 - Cost: none
 
 ## How it showed

@@ -4,7 +4,7 @@
 - State: open
 - Found by: an independent tester (a model), on real programs
 - Promises: J4. It takes the same bad page on all three keepers
-- Test: none yet, for what is left
+- Test: tests/bugs/left-damage-revives-old-commit.sh, expected to fail
 - Cost: none
 
 ## How it shows
@@ -18,3 +18,5 @@ Leaving it behind leaves no trace, unless a later head outlives it.
 ## What is fixed
 
 A log that replaces a log now always does, and the tester's script holds. By reading, the fault remains where the log was replaced by published state, or by a worker of 0b717b7d. A published version has no room for that mark, so the record would have to keep it.
+
+The script has since been changed to replace the log by published state, and shows that on the real programs.

@@ -3,7 +3,7 @@
 - Rank: 3
 - State: open
 - Found by: an independent reader (a model), who gathered it from the journal and did not run it
-- Test: none
+- Test: tests/bugs/long-way-short-cut-fails-message.sh, expected to fail, which CI does not run
 - Cost: none
 
 ## How it shows
@@ -11,3 +11,7 @@
 At a round trip of 1.4 s or more, a cut of 4.8 s (under the timeout) fails its message, 15 of 16 seeds.
 
 Sources: [leads](../leads.md).
+
+## Staged
+
+A model has since staged this on the real programs of 0b717b7d. Three messages of three failed.

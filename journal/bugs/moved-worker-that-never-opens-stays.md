@@ -4,7 +4,7 @@
 - State: open
 - Found by: the simulator, with `--churn` seed 941502627 on 194552ac and 1d088cd4
 - Promises: a worker that joined is removed after `remove_after`
-- Test: none but that seed
+- Test: none. It did not show when it was staged
 - Cost: it keeps its id until you retire it
 
 ## How it shows
@@ -20,3 +20,7 @@ Two things could have replaced that report. `Roster::end_earlier_boots` ends onl
 ## What to try
 
 Let a later boot end a kept queue too. Or count by the time of the report, where the worker's home is another machine.
+
+## Staged
+
+A model staged this on five real machines of 0b717b7d, and it did not show. With the reboot 0 to 0.5 s after the move was asked for, all four workers were removed.

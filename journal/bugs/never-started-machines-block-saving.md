@@ -4,7 +4,7 @@
 - State: impossible
 - Found by: an independent tester (a model), state
 - Promises: S29
-- Test: `WaitingAgents.OneOfThreeAmongFiveSaysWhyItCannotSave` in tests/sim/waiting_agents_test.cpp
+- Test: tests/bugs/never-started-machines-block-saving.sh, expected to fail. `WaitingAgents.OneOfThreeAmongFiveSaysWhyItCannotSave` in tests/sim/waiting_agents_test.cpp
 - Cost: none
 
 ## How it showed

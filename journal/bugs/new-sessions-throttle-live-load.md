@@ -3,7 +3,7 @@
 - Rank: 3
 - State: open
 - Found by: an independent tester (a model)
-- Test: none yet
+- Test: tests/bugs/new-sessions-throttle-live-load.sh, expected to fail, which CI does not run
 - Cost: none
 
 ## How it shows

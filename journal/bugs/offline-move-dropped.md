@@ -3,7 +3,7 @@
 - Rank: 3
 - State: open
 - Found by: an independent reader (a model), who gathered it from the journal and did not run it
-- Test: none
+- Test: tests/bugs/offline-move-dropped.sh, expected to fail
 - Cost: none
 
 ## How it shows
@@ -11,3 +11,7 @@
 An offline move on a file two moves behind is dropped with no log line.
 
 Sources: [leads](../leads.md).
+
+## Staged
+
+A model has since staged this on the real programs of 0b717b7d. The command exits with 0, the worker stays, and the agent logs nothing.

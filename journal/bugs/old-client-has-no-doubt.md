@@ -4,7 +4,7 @@
 - State: open
 - Found by: an independent tester (a model), who tried [the rule of evidence](../evidence.md)
 - Promises: A1
-- Test: none
+- Test: tests/bugs/old-client-has-no-doubt.sh, expected to fail, which CI does not run
 - Cost: test `reliable`, or rebuild the program
 
 ## How it shows

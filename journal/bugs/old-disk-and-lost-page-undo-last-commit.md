@@ -4,7 +4,7 @@
 - State: open
 - Found by: the author of the log (a model), by reading
 - Promises: none, since three disks are harmed
-- Test: `TroubledLogs.AnUnsavedCommitThatTwoHaveLostGivesWayWithAWarning` stages the twin that must give way. For the fixed part, `AnOldDiskDoesNotOutvoteTwoThatHaveLostAPage`
+- Test: tests/bugs/old-disk-and-lost-page-undo-last-commit.sh, expected to fail. `TroubledLogs.AnUnsavedCommitThatTwoHaveLostGivesWayWithAWarning` stages the twin that must give way. For the fixed part, `AnOldDiskDoesNotOutvoteTwoThatHaveLostAPage`
 - Cost: the agents that give the commit up log a warning, but reads succeed
 
 ## How it shows

@@ -4,7 +4,7 @@
 - State: impossible
 - Found by: the simulator, `--churn` seed 5122, and two real runs of an independent tester (a model)
 - Promises: N1, N3
-- Test: `hearsay-sim --churn` checks that the numbers still differ
+- Test: tests/bugs/original-starts-below-its-clone.sh, expected to fail. `hearsay-sim --churn` checks that the numbers still differ
 - Cost: none
 
 ## How it showed, and its cause

@@ -4,7 +4,7 @@
 - State: given up
 - Found by: the project's own runs on real machines
 - Promises: messages wait under overload and do not fail; the age of rows
-- Test: `Overload.AnAgentThatIsSwampedAllAtOnceFailsNothing` in tests/sim/overload_test.cpp, for the part that is fixed
+- Test: tests/bugs/behind-machine-never-resumes.sh, expected to fail, which CI does not run. It stages the saves and `resume` alone. `Overload.AnAgentThatIsSwampedAllAtOnceFailsNothing` in tests/sim/overload_test.cpp, for the part that is fixed
 - Cost: none
 
 ## How it showed

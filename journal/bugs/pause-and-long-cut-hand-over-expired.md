@@ -3,7 +3,7 @@
 - Rank: 2
 - State: impossible
 - Found by: an independent tester (a model)
-- Test: `UncheckedClock.WhatIsHandedOverInALongCutIsMarked`, and `ALongCutDropsNothingAndHoldsNothingUpForLong` for the other history
+- Test: tests/bugs/pause-and-long-cut-hand-over-expired.sh, expected to fail. `UncheckedClock.WhatIsHandedOverInALongCutIsMarked`, and `ALongCutDropsNothingAndHoldsNothingUpForLong` for the other history
 - Cost: a plain cut marks other machines' expiring messages too
 
 ## How it showed

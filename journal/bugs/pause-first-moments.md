@@ -4,7 +4,7 @@
 - State: open
 - Found by: an independent tester (a model), known bugs
 - Promises: see below
-- Test: `UncheckedClock`, for all but those first moments
+- Test: tests/bugs/pause-first-moments.sh, expected to fail, which CI does not run. `UncheckedClock`, for all but those first moments
 - Cost: a machine that hears nobody holds back other machines' expiring messages, and those behind them, for up to 1.2 s
 
 ## How it showed, and its likely cause

@@ -3,7 +3,7 @@
 - Rank: 3
 - State: open
 - Found by: an independent tester (a model), as an operator
-- Test: `OnlyReceiving`, in [the trial](../trials/readers-teach-their-senders.patch)
+- Test: tests/bugs/receiver-has-no-holder.sh, expected to fail. `OnlyReceiving`, in [the trial](../trials/readers-teach-their-senders.patch)
 - Cost: none yet
 
 ## How it showed

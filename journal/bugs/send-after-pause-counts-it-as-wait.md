@@ -4,7 +4,7 @@
 - State: impossible
 - Found by: an independent tester (a model), with its record of clients' requests
 - Promises: M24, A20
-- Test: none, since it is a stated limit
+- Test: tests/bugs/send-after-pause-counts-it-as-wait.sh, expected to fail, which CI does not run
 - Cost: none
 
 ## How it showed

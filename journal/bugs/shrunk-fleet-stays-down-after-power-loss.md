@@ -4,7 +4,7 @@
 - State: impossible
 - Found by: an independent tester (a model), whose part was the core
 - Promises: S15, R13, R2
-- Test: `test_a_backup_from_when_the_fleet_had_shrunk_to_one_is_not_sure` in tests/cli/test_record_past.py shows the other side
+- Test: tests/bugs/shrunk-fleet-stays-down-after-power-loss.sh, expected to fail. `test_a_backup_from_when_the_fleet_had_shrunk_to_one_is_not_sure` in tests/cli/test_record_past.py shows the other side
 - Cost: none
 
 ## How it showed, and its cause

@@ -3,7 +3,7 @@
 - Rank: 2
 - State: open
 - Found by: an independent tester (a model)
-- Test: none yet
+- Test: tests/bugs/slow-machines-log-holds-up-others.sh, expected to fail
 - Cost: none
 
 ## How it shows

@@ -3,7 +3,7 @@
 - Rank: 2
 - State: open
 - Found by: an independent tester (a model)
-- Test: none yet
+- Test: tests/bugs/slow-member-keeps-its-place.sh, expected to fail, which CI does not run
 - Cost: none
 
 ## How it shows
@@ -19,3 +19,5 @@ CONTROL=1 slows a machine that is no member.
 
 Cause (read): Saving::send_what_is_due moves `lacks_since` up to each `pulling` record, which LogProgress::tick sends for any progress at all. So a
 member that syncs one stretch a second is never late, however far behind it falls. SetUpkeep::review also makes no trial for a log.
+
+The script held in its one run on 6d33a37f. Nobody has traced why.

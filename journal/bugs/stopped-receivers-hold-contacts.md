@@ -4,7 +4,7 @@
 - State: open
 - Found by: the developers (models), while giving contacts a line
 - Promises: I1
-- Test: none yet
+- Test: tests/bugs/stopped-receivers-hold-contacts.sh, expected to fail
 - Cost: none
 
 ## How it shows
@@ -14,3 +14,5 @@ A worker has unsettled urgent messages for 335 stopped receivers, in bounds that
 ## Cause
 
 A channel's state between acceptance and its outcome lies in its contact, and only the receiver can end that. The marks of a folded contact have no room for it, and workers of the last release read them. A fix needs a record for each id, of about 30 bytes a port.
+
+The script lowers the pool to 24 contacts, and stops 30 receivers.

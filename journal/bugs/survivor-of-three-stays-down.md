@@ -3,7 +3,7 @@
 - Rank: 2
 - State: open
 - Found by: an independent reader (a model), who gathered it from the journal and did not run it
-- Test: none
+- Test: tests/bugs/survivor-of-three-stays-down.sh, expected to fail
 - Cost: none
 
 ## How it shows
@@ -11,3 +11,7 @@
 With `joinable`, a rebooted survivor of three had not started 20 s after both write-offs.
 
 Sources: [leads](../leads.md).
+
+## Staged
+
+A model has since staged this on the real programs of 0b717b7d. The agent still waits for the two witnesses that are written off. `fleet recover` ends that.

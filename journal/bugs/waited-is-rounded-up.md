@@ -4,7 +4,7 @@
 - State: open
 - Found by: an independent tester (a model)
 - Promises: M24
-- Test: none yet
+- Test: tests/bugs/waited-is-rounded-up.sh, expected to fail, which CI does not run
 - Cost: none
 
 ## How it shows
