@@ -1,7 +1,7 @@
 # A machine that hears nobody for 1.5 s after a hypervisor's pause hands over messages that expired during it, marked `may_have_expired`
 
 - Rank: 2
-- State: impossible
+- State: open
 - Found by: an independent tester (a model)
 - Test: tests/bugs/pause-and-long-cut-hand-over-expired.sh, expected to fail. `UncheckedClock.WhatIsHandedOverInALongCutIsMarked`, and `ALongCutDropsNothingAndHoldsNothingUpForLong` for the other history
 - Cost: a plain cut marks other machines' expiring messages too
@@ -17,3 +17,7 @@ Take two histories of a machine with a message in a running reader's queue. In t
 Neither would mean that any long silence costs each queued expiring message, though its reader runs. [That was built once](pause-first-moments.md), and taken out. A queue that lets other channels pass does not help: the channel's later messages must keep their order, and would wait for up to 30 days.
 
 Only the program knows whether a late message or a lost one is worse, so it is told.
+
+## A second look
+
+A reviewer (a model) gave a rule that is right in both histories: hold the message until a neighbour is heard or its life ends, after which `not_delivered` is true. It costs availability alone. Only the message's own channel may wait, or promise 6 breaks, and a queue is one line for all channels. It has not been tried.

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent tester (a model), who tried [the rule of evidence](../../evidence.md)
 - Promises: A1
-- Test: `OnEvidence.AnAskerIsNotTheOnlyJudgeWhileAnotherKeepsStalling`. The mixed fleet has none
+- Test: `OnEvidence.AnAskerIsNotTheOnlyJudgeWhileAnotherKeepsStalling`. The mixed fleet has only the tester's script, which holds
 - Cost: in a small fleet, a loss is proven only once a second judge agrees, however slow that is
 
 ## How it showed
