@@ -20,3 +20,5 @@ We had seen that, and had meant to make it a step in the changelog. But the manu
 ## Fix
 
 They get the second desk only where the record on disk is at level 9. A first boot has no record, and so makes one desk.
+
+The test was seen to fail with that condition taken out.

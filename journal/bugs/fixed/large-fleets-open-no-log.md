@@ -26,3 +26,5 @@ CONTROL=1 lists 500 machines.
 ## Fix
 
 [The plan pays for floors first](../../floors-in-the-plan.md), and one is a log with its reader, in both bounds. `fleet check` warns where that does not fit.
+
+The test cannot be built against the last release. It was seen to fail with the floors taken out of the plan.

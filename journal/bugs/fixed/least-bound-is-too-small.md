@@ -24,3 +24,5 @@ CONTROL=1 adds 8 MiB.
 ## Fix
 
 Each figure is now found beside the file's own value of the other bound.
+
+Further desks no longer count against side tracks either, and those were what grew with `worker_memory`. That alone passes the test, which was seen to fail only with both changes undone.

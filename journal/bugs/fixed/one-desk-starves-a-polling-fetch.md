@@ -26,4 +26,6 @@ CONTROL=1 has 16 workers a machine.
 
 [The plan pays for floors first](../../floors-in-the-plan.md), and one is two desks. A run folder that has only one keeps it until it is made again, and so does a machine within 180 KB of its least bound.
 
-Compact mailboxes in tight bounds, as at 500 x 16, get the second only at a boot that finds the fleet at level 9, [so that it can go back](cannot-go-back-after-reboot.md). Until then the bug remains there.
+Compact mailboxes in tight bounds, as at 500 x 16, get the second only at a boot that finds the fleet at level 9, [so that it can go back](cannot-go-back-after-reboot.md). Until then [the bug remains there](../lean-mailboxes-have-one-desk.md).
+
+The test cannot be built against the last release. It was seen to fail with the floors taken out of the plan.

@@ -22,3 +22,5 @@ LogStore::stretch_pages collapse, and pages move a few at a time. Idle workers d
 [The plan pays for floors first](../../floors-in-the-plan.md). Stretches have 1.5 MiB that the store's index cannot take, so they are 32 pages long at least. Within about 6 MiB of its least bound a machine gets only a part of that.
 
 Beside 22 idle workers, 16 MiB now take 0.17 s, against 0.06 s alone. Sixteen logs save as much as eight.
+
+The test cannot be built against the last release. It was seen to fail with the floors taken out of the plan.

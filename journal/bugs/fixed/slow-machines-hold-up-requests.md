@@ -28,3 +28,5 @@ CONTROL=1 leaves the backlog out.
 Express lanes have a floor in the stream memory, which no other lane can take.
 
 Ordinary messages of 8 to 64 KB to a fast machine can still wait for the memory that slow machines hold, since such records take no turns.
+
+The test was seen to fail with that floor set to nothing.

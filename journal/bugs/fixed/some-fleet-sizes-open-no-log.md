@@ -26,3 +26,5 @@ CONTROL=1: two workers are added to each machine.
 ## Fix
 
 [The plan pays for floors first](../../floors-in-the-plan.md), so the first log no longer lives on what rounding leaves. Further logs still take their room from send buffers, and are refused while those are full.
+
+The test cannot be built against the last release. It was seen to fail with the floors taken out of the plan.
