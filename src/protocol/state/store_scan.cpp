@@ -58,7 +58,11 @@ void Store::adopt_scanned(std::vector<Copy> copies) {
   for (Copy& copy : copies | std::views::reverse) {
     if (copy.head) pages_.add_named(copy.label.owner, *copy.head);
     if (belongs_to(copy.label.owner, copy.label.subject)) {
+      const CopyLabel label = copy.label;
+      const bool is_late = is_open_ && !has(label.subject, label.stamp);
       claim(std::move(copy));
+      // Its set may have been made without it. A doubt has that read again, and so spreads it.
+      if (is_late && has(label.subject, label.stamp)) marks_.doubt(label.subject);
     } else if (has_column_outlived(copy.label, false)) {
       is_blanking_due_ = true;
     } else {
