@@ -216,6 +216,16 @@ TEST_F(TroubledLogs, ACommitThatWaitsForAFullDiskHidesNoSavedOne) {
   EXPECT_EQ(ring->trouble.load(), LogTrouble::none);
 }
 
+TEST_F(TroubledLogs, AFirstCommitThatHidesPublishedStateIsNotPassedOver) {
+  publish_and_wait(0, "published");
+  ASSERT_TRUE(opens_on(0, 0));
+  files(1).full = files(2).full = 1;
+  const Commit first = commit(*author(), 5);
+  rig.run_for(2 * kSecond);
+  ASSERT_EQ(fetch(1, 0).newer, first.stamp);
+  expect_read(1, first);
+}
+
 TEST_F(TroubledLogs, ACommitThatWaitsForAFullDiskHoldsUpNoSuccessor) {
   LogWriter writer = writer_on(0);
   files(0).full = 1;

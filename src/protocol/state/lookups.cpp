@@ -203,7 +203,12 @@ bool Lookups::awaits_lone_commit(Lookup& lookup) {
        reading.available_without(*holder).of(lookup.incarnation).stamp >= lookup.lone_commit))
     return false;
   const Time waited = context_.now - lookup.lone_since;
-  if (waited >= (is_here ? tuning_.disk_patience : tuning_.slow_after)) lookup.passed_over = holder;
+  if (waited >= (is_here ? tuning_.disk_patience : tuning_.slow_after)) {
+    // A fetch would still find the log, and its reader the published state, so neither would do.
+    const Stamp instead = reading.available_without(*holder).of(lookup.incarnation).stamp;
+    if (instead.known() && !reading.is_of_log(instead.incarnation)) return false;
+    lookup.passed_over = holder;
+  }
   lookup.found = {};
   start_again(lookup, lookup.passed_over ? 0 : waited / 4 + 1);
   return true;

@@ -50,6 +50,11 @@ std::optional<MachineId> SetReading::lone_holder(Incarnation incarnation) const 
   return is_head && is_needless ? std::optional(newest.machine) : std::nullopt;
 }
 
+bool SetReading::is_of_log(Incarnation incarnation) const {
+  return std::ranges::any_of(
+      told_, [&](const auto& one) { return one.second.heads.of(incarnation).stamp.known(); });
+}
+
 Sightings SetReading::available_without(MachineId machine) const {
   Sightings rest;
   for (const auto& [other, told] : told_) {

@@ -50,6 +50,7 @@ class SetReading {
   // member can give all that was saved without it. That commit was never saved, so a reader or a
   // change may go on as if the machine had not answered.
   [[nodiscard]] std::optional<MachineId> lone_holder(Incarnation incarnation) const;
+  [[nodiscard]] bool is_of_log(Incarnation incarnation) const;
   [[nodiscard]] Sightings available_without(MachineId machine) const;
   // The members that have not told all that their disks hold.
   [[nodiscard]] const std::vector<MachineId>& unheard() const { return unheard_; }
