@@ -10,7 +10,7 @@ Each had a fixed time that stood in for evidence. An agent called itself reliabl
 
 **Silence counts only up to a machine's last word. Past that, only its neighbours can speak for it. A proof must be later than what it rules out.**
 
-1. **Testimony.** A roll names the neighbours whose newest beat is overdue by 475 ms and twice its transit, which is at least a round trip, while its agent was listening. Beats vouch for rolls, so each beat renews that, and none can hide a retraction.
+1. **Testimony.** A roll names the neighbours whose newest beat is overdue by 475 ms and a round trip, while its agent was listening. Beats vouch for rolls, so each beat renews that, and none can hide a retraction.
 2. **Fitness.** An agent that is starved, or has stalled in the last 2 s, says so. It counts only for a machine that has no fit judge, or to second a lone accuser.
 3. **Gone.** A late machine's judges are those in its own last link state. It is gone if most of those that are not gone miss it, or all are gone. So a lost zone is proven from its border. The gone do not count towards a majority.
 4. **Evidence** reaches to the oldest last word of any machine that is not gone. The view has this one time.
@@ -39,7 +39,8 @@ One timer is left, at the neighbours, since nothing can prove a death. The wait 
 | A machine with no link state here was gone at once | By reading: a new agent could list it | Not while a machine that is heard has a link to it, or before a new agent has listened for it |
 | Likewise one whose judges all run 0b717b7d | By reading: it left the majority after 200 ms | After 475 ms. That release's faults remain for such a machine |
 | A machine testified only of those that listed it | Seed 7600140: one that listed a dead machine one way kept it in doubt | It also speaks of those that it lists |
-| One transit stood for a round trip | A way that has grown longer has a transit of half of one, and `AFarMachineIsNotMissedWithinARoundTrip` failed with 2 of 16 timings | Two transits |
+| One transit stood for a round trip | A way that has grown longer has a transit of half of one, and `AFarMachineIsNotMissedWithinARoundTrip` failed with 2 of 16 timings | The link's own round trip, between one transit and two. Two alone proved a far loss too late for `SlowLink` |
+| Workers in doubt were judged again only at a tick | Seed 270: a roll made an answer reliable, and the watch was told up to 25 ms later | They are judged as their machine's word is read |
 | Two bytes in every roll | | A flag in the head says that a roll testifies, so a calm fleet sends no more than before |
 
 Workers of 0b717b7d get the doubt through `Pulse::has_later_doubt`, for all their answers at once.

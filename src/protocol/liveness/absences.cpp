@@ -9,6 +9,8 @@ namespace {
 // The one timer that accuses, since nothing can prove a death. It is more than a beat's period, its
 // wait for the link's turn, and a pause of 300 ms.
 constexpr Time kMissed = 19 * kTick;
+// A round trip varies by about a beat's period.
+constexpr Time kRoundTripSlack = 4 * kTick;
 // A stall of this agent's own counts as no more listening than this,
 constexpr Time kMostListened = 4 * kTick;
 // and after a long one, what it misses says more of itself than of others.
@@ -63,10 +65,13 @@ bool Absences::is_late(MachineId machine) const {
   return context_.now - entries_[machine].word_at > kWordLate;
 }
 
-// With no fault, TCP can hold a frame back for a round trip. A way that has grown longer has
-// a transit of only half of that.
+// With no fault, TCP can hold a frame back for a round trip. That is the transit, or up to twice as
+// much on a way that has grown longer.
 bool Absences::is_overdue(MachineId machine) const {
-  return context_.now - entries_[machine].word_at >= kMissed + 2 * context_.view.transit(machine);
+  const Entry& entry = entries_[machine];
+  const Time transit = context_.view.transit(machine);
+  const Time held = std::min(2 * transit, std::max(transit, entry.round_trip) + kRoundTripSlack);
+  return context_.now - entry.word_at >= kMissed + held;
 }
 
 bool Absences::names(MachineId judge, MachineId machine) const {
@@ -98,6 +103,9 @@ void Absences::testify(const Roster& roster, const Routes& routes) {
     Entry& entry = entries_[machine];
     const Time heard_at = roster.heard_at(machine);
     entry.word_at = heard_at != 0 ? heard_at + roster.transit(machine) : kLongAgo;
+    if (const Link* link = roster.transit(machine) != 0 ? routes.next_hop(machine) : nullptr;
+        link != nullptr && link->peer == machine && link->clock.is_known())
+      entry.round_trip = link->clock.round_trip();
     entry.late_for = is_late(machine) ? entry.late_for + listened : 0;
     const bool is_missed = entry.late_for >= kMissed - kWordLate && is_overdue(machine) &&
                            is_neighbour(machine, routes);

@@ -36,6 +36,7 @@ class Absences {
     std::vector<MachineId> misses;
     bool testifies = true;
     Time word_at = kLongAgo;    // When its last word was due here, by the length of its way.
+    Time round_trip = 0;        // Of the last link to it, if it is far.
     Time late_for = 0;          // For how long this agent, while listening, has found that late.
     Time missed_at = kLongAgo;  // When most of all its neighbours were last known to miss it.
   };

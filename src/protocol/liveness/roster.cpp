@@ -531,14 +531,24 @@ void Roster::note_gap(Time from, Time catch_up) {
 void Roster::judge_overdue() {
   const Time moment = as_of();
   const Time overdue = moment - context_.fleet.settings.silence_threshold.count();
+  awaited_.clear();
   if (least_alive_at_ > overdue) return;
   least_alive_at_ = kEndOfTime;
   for (std::size_t index = 0; index < briefs_.size(); ++index) {
     const auto worker = static_cast<WorkerId>(index);
-    if (briefs_[worker].flag != Flag::silent && quiet_since(worker) <= overdue)
+    if (briefs_[worker].flag != Flag::silent && quiet_since(worker) <= overdue) {
       judge(worker, moment);
+      if (briefs_[worker].flag == Flag::alive) awaited_.emplace(briefs_[worker].machine, worker);
+    }
     if (briefs_[worker].flag != Flag::silent)
       least_alive_at_ = std::min(least_alive_at_, quiet_since(worker));
+  }
+}
+
+void Roster::judge_awaited(MachineId machine) {
+  for (auto one = awaited_.lower_bound({machine, 0});
+       one != awaited_.end() && one->first == machine; ++one) {
+    if (briefs_[one->second].flag == Flag::alive) judge(one->second, as_of());
   }
 }
 

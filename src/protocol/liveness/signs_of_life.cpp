@@ -231,6 +231,7 @@ void SignsOfLife::renew(MachineId machine, Dating beat) {
   if (beat.at <= roster_.heard_at(machine)) return;
   roster_.note_heard(machine, beat.at, beat.transit);
   context_.view.header->beats[machine].store(beat.at, std::memory_order_release);
+  roster_.judge_awaited(machine);
 }
 
 // A machine counts as heard only once it has said who lives, or answers turn reliable too soon.
@@ -280,6 +281,7 @@ void SignsOfLife::take(const Source& source, Reader& in) {
   } else {
     context_.view.header->beats[machine].store(source.beat.at, std::memory_order_release);
   }
+  roster_.judge_awaited(machine);
 }
 
 }  // namespace hearsay
