@@ -24,4 +24,4 @@ A write-off that may take a last copy needs the operator's word. A scattered set
 
 To refuse the whole file lost: write-offs pile up in it while witnesses are away, and the next edit would then be refused too.
 
-The simulator's operator scraps a machine before it writes it off, so it always gives the word.
+The simulator's operator scraps a machine before it writes it off, so it always gives the word. No random run therefore meets this guard.
