@@ -252,3 +252,7 @@ All of these still fail, and no check was changed for them.
 | 952019999 | `clock` | The check's. c7 rebooted, its wall clock was stepped by 50,484 s, and it then greeted c3, which was rightly unsure of that time. Why the check had not noted the gain is not traced |
 
 A model that wrote none of them read the newest forms of `held up`, of `memory_bound` and of the lone machine's recovery. By reading, each is as strict as its promise.
+
+## Seed 480: a write-off that only one file had
+
+A fleet of three wrote one machine off, by a file that reached one of the other two. Both of those then lost their disks, and the record with them. The agent without that file waited for the third, and logged that the file must be copied to every machine. The simulated operator ignored that, since it had already written the machine off. It now does as the log says, after the heal, and the fleet is founded again. No check was changed.

@@ -3,7 +3,7 @@
 - Rank: 3
 - State: open
 - Found by: an independent tester (a model)
-- Test: none
+- Test: tests/bugs/first-incarnation-cannot-retire.sh, expected to fail
 - Cost: retire such a worker as the agent's user, or with `hearsay fleet retire worker`
 
 ## How it shows

@@ -388,6 +388,18 @@ void Faults::read_log(const Computer& adviser, std::string_view line) {
   for (const MachineEntry& machine : cluster_.fleet.machines) {
     if (has("write-off " + machine.name + "`")) in_growths_way_.insert(machine.id);
   }
+  // A write-off that reached few machines is gone with the record, and only their files have it.
+  const auto is_lacked = [&](const MachineEntry& machine) {
+    const MachineEntry* listed = adviser.fleet.machine(machine.id);
+    return machine.written_off && listed != nullptr && !listed->written_off &&
+           (has(machine.name + ",") || has(machine.name + ")"));
+  };
+  if (healed_ && has("copy that file to every machine") &&
+      std::ranges::any_of(cluster_.fleet.machines, is_lacked)) {
+    timeline_.after(0, [this, index = adviser.index()] {
+      deliver(cluster_.site.computers[index], cluster_.fleet);
+    });
+  }
   write_off([&](MachineId machine) {
     const std::string& name = cluster_.fleet.machines[machine].name;
     // Such advice is not followed, so the fleet must still settle without that write-off.
