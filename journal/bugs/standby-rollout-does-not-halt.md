@@ -14,7 +14,7 @@ A surging DaemonSet takes no heed of a pod once the old one is gone. So a releas
 
 A standby is now ready only while under 5% of the machines are unheard, and must be so for 15 s. Agents that end or hang therefore halt the rollout after a step or two.
 
-Kubernetes also deletes at once, outside `maxSurge`, each old pod that is not ready. `/ready` fails while an agent waits for witnesses or stalls, so an upgrade in a troubled fleet would have stopped every agent, ready successor or not. A pod that has been ready as the node's agent now stays so. That rule was read in the controller's source, and not run.
+Kubernetes also deletes at once, outside `maxSurge`, each old pod that is not ready. `/ready` fails while an agent waits for witnesses or stalls, so an upgrade in a troubled fleet would have stopped every agent, ready successor or not. A pod that has been ready as the node's agent now stays so. That rule is from a reader (a model) who cited `daemon_controller.go`. It was not checked against that source, or run. The test's new assertions pass, and were not tried on the old chart.
 
 ## What is left
 

@@ -23,3 +23,5 @@
 | A click on a tile did nothing | | It picks the machine |
 
 The first is tested on the fake fleet, since real restarts show it too seldom. [Some faults are left](../dashboard-forgets-stops-and-departures.md).
+
+The ten tests of upkeep_test.py were seen to fail with the old page and server. The two on a live fleet were not tried so.

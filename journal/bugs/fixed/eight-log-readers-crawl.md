@@ -21,3 +21,5 @@ A reader left its desk once its turn was 200 ms old and had brought 16 pages. Th
 At the end of its turn a reader only stops asking, and leaves once it has taken what it asked for. While another waits, nothing is pulled ahead. The script's readers then had 80 MiB in 8 s, for 94 MiB pulled.
 
 A reader that is itself slow leaves all the same, once all its answers have lain there for a turn.
+
+The test was seen to fail with the fix's core line undone.

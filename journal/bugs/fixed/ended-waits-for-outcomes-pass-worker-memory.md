@@ -21,3 +21,5 @@ Steps: w1 is open and reads nothing. In Go, w0 sends it 1.5 million empty messag
 `unwatch_outcome` does, and Go and asyncio call it as the last who awaits that message leaves. It is not virtual, so the ABI stands.
 
 Keeping runs of numbers would have passed the script with no new call, but not a program that gives up every other wait.
+
+Python's test was seen to fail on 0b717b7d, where the other does not compile. Go's call has no test of its own: a program that gave up 1.5 million waits grew by 0 MiB.

@@ -19,3 +19,5 @@ A flush also ends when a channel is full of unread failures, and found out why o
 ## Fix
 
 The attempt that ends the wait makes the verdict too. The other waits that a lookout can end already kept what they had seen.
+
+Each test that is named above was seen to fail on 0b717b7d.

@@ -19,3 +19,5 @@ Steps: eight threads of a process wait in `request` on one worker, and its main 
 ## Fix
 
 A child runs no destructor of the worker at all: its `operator delete` is a destroying one. Emptying the tree alone would not do, since a thread may have been changing any member at the fork. The child has neither the descriptors nor the mappings.
+
+Each test that is named above was seen to fail on 0b717b7d.

@@ -21,3 +21,5 @@ Each waiting goroutine held the log's mutex for a slice of 10 ms in turn, and a 
 Those that must wait stand in a line, as senders do, and only the first waits in the library. `Commit` can still wait for that one slice.
 
 Two neighbours went with it. Each `WaitForCopies` held a thread, so 10,000 would have ended the program: now 16 at most do. And `Next` showed life only once in 64 records.
+
+All three tests were seen to fail on 0b717b7d. The first two time nothing: they look for the line in the goroutines' stacks, so they fail for any other design too.

@@ -21,3 +21,5 @@ A fetch ends in `note_fetched`, which raises `knows(q)` and lets the version be 
 ## Fix
 
 It does so once it has found the commit.
+
+Each test that is named above was seen to fail on 0b717b7d.

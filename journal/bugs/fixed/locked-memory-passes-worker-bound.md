@@ -23,3 +23,5 @@ After `mlockall(MCL_FUTURE)` the kernel fills each new mapping, holes and all, a
 A file is mapped with no access, which fills nothing, and is unlocked before it is opened up. The library then added 1 MiB, against 71.
 
 `mlockall(MCL_CURRENT)` after the opening still fills what is mapped by then, and no flag of a file's mapping prevents that. The manual says to call it first, or with `MCL_ONFAULT`.
+
+Each test that is named above was seen to fail on 0b717b7d.

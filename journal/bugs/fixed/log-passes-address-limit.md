@@ -21,3 +21,5 @@ Each open log mapped the whole room, with the areas of all 128 rings: 132 MiB of
 ## Fix
 
 A log maps the room's header, and a writer its own ring. Readers already copied from the file, and never touched the mapping.
+
+Each test that is named above was seen to fail on 0b717b7d.

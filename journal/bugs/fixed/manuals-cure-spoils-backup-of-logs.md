@@ -21,3 +21,5 @@ Steps: a backup folder has one log and one published state. Every disk is lost, 
 The manual now says to put a dot before the damaged file's name, which destroys nothing. `--unchecked` then takes the other files, and checks them all.
 
 The first fix took any folder that lacked files, and logs with no manifest. A second reader saw that a log cut at a record's end was then restored in part, so both are refused as before.
+
+Each test that is named above was seen to fail on 0b717b7d.

@@ -19,3 +19,5 @@ Steps: a batch has `api.requests;env=prod` (a key with a tag, as Graphite writes
 ## Fix
 
 Both routes use `url.ParseQuery`, and refuse an error, an unknown name or a repeated one with 400. An unescaped `&` would otherwise still have cut a prefix short.
+
+Each test that is named above was seen to fail on 0b717b7d.

@@ -19,3 +19,5 @@ The aggregator and the gateway only asked questions and read outcomes, none of w
 ## Fix
 
 Each pulse calls `BusyFor(0)`, which does. The process then opens its worker again, without `TakeOver`, so that two of one name do not evict each other in turn.
+
+Each test that is named above was seen to fail on 0b717b7d.

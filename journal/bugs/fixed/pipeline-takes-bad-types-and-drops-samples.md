@@ -18,3 +18,5 @@ Any text after the first `|` was a type, and all further fields but rates were i
 ## Fix
 
 It takes statsd's six types, rates and tags, and refuses all else. The README uses `--data-binary`.
+
+Each test that is named above was seen to fail on 0b717b7d.

@@ -19,3 +19,5 @@ Steps: w0 saves a log, and `hearsay publish --as w0` is rightly refused. Its mac
 ## Fix
 
 That of [publish-drops-log-without-replace](publish-drops-log-without-replace.md), which is the same bug.
+
+The test was seen to fail on 0b717b7d with the keepers stopped. Its case with the worker's own agent stopped passes there too.

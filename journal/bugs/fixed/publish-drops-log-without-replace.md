@@ -23,3 +23,5 @@ Steps: w0 has a saved log. `hearsay publish --as w0`, with no --replace, comes w
 Going on when the newest version in reach is a published one was considered, to keep `publish` working during a cut. A later log may be out of reach then, so that needs `--replace` too.
 
 The simulator runs no commands, so it could not have found this. "A state is sure" is now `doubt_about`, in `client/resuming.hpp`.
+
+The test was seen to fail on 0b717b7d with the keepers stopped. Its case with the worker's own agent stopped passes there too.

@@ -18,3 +18,5 @@ An append that found no room polled by itself, and a later one tried at once. So
 ## Fix
 
 Tasks and greenlets stand in a line, as for sends, and nobody passes it. Threads and goroutines have no order to keep without a lock of their own.
+
+Each test that is named above was seen to fail on 0b717b7d.

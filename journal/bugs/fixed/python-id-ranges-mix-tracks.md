@@ -18,3 +18,5 @@ Three ordinary messages were confirmed, and an urgent one expired unread. The tu
 ## Fix
 
 It compares as C++ does. The fields keep their order, since programs unpack and store them. Go and C have no order of ids.
+
+Each test that is named above was seen to fail on 0b717b7d.

@@ -19,3 +19,5 @@ The generator did `yield records.popleft()`. CPython runs signal handlers just a
 ## Fix
 
 Python keeps no queue of records. Each step takes one from the library by a subscript, after which no handler runs, as `receive` does. A record that finds no memory makes every later step raise. Python's own copy of the rule against rewriting an unread log went with the queue.
+
+Each test that is named above was seen to fail on 0b717b7d.

@@ -21,3 +21,5 @@ Steps: a program reads a saved log of 300,000 records through one iterator, and 
 All four are classes. A log's goes on after any exception. A snapshot's keeps raising, since making a `State` runs Python code, in which a handler may drop it.
 
 The log is not its own iterator, as a file is: `yield from log` would then close it when its generator is dropped.
+
+Each test that is named above was seen to fail on 0b717b7d.

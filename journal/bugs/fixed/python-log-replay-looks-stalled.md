@@ -17,3 +17,5 @@ The iterator handed out a batch of up to 1,600 records with no call into the lib
 ## Fix
 
 Each step is one call: see [python-interrupted-log-loop-skips-records](python-interrupted-log-loop-skips-records.md), which has the cost.
+
+Each test that is named above was seen to fail on 0b717b7d.

@@ -19,3 +19,5 @@ The main thread waits in slices of 100 ms, so as to run signal handlers. Each sl
 ## Fix
 
 A thread whose wait for room has timed out keeps its age until it has had room. That needs no new call, and so holds for any program that waits in slices. The script's main thread then sent 51, and the others 54 to 59.
+
+Each test that is named above was seen to fail on 0b717b7d.

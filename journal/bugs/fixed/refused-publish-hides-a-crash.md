@@ -18,3 +18,5 @@ An optional worker with a log had crashed. After a refused `publish` it was `clo
 ## Fix
 
 That lookup is back, and can only refuse. One that is unsure still opens the worker, as it always did.
+
+The test was seen to fail with the fix's core line undone.

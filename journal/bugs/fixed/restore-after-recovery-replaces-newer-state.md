@@ -20,3 +20,5 @@ A higher stamp counted as later unless the fleet's version had a later era. But 
 The stamps of a worker that has moved show their order only within one incarnation. Otherwise `restore` fails, and names `--replace`. At first `--unchecked` did that, [which was a bug](unchecked-for-damage-replaces-newer-state.md).
 
 Putting the lineage in each line was considered. But a fleet has a lower stamp than its backup only after a loss, so the lineage would rarely be the same, and disks can be rolled back within one.
+
+Each test that is named above was seen to fail on 0b717b7d.

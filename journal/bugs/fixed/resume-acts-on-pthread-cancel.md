@@ -19,3 +19,5 @@ Steps: with two agents of three paused, a thread waits in `resume` for 4 s, and 
 ## Fix
 
 That line is gone.
+
+Each test that is named above was seen to fail on 0b717b7d.

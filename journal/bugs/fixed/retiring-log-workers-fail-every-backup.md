@@ -18,3 +18,5 @@ Logs are read last, and `unknown_worker` from that read counted as out of reach.
 ## Fix
 
 Such a worker is written as having no state, as it is for published state.
+
+Each test that is named above was seen to fail on 0b717b7d.

@@ -21,3 +21,5 @@ Only `SeatedWorker::wait_for` read the flag. Snapshots, logs and `resume` had lo
 They sleep on different futexes, so they stay different loops. But each takes its end from one class, `WaitLimit`, as do `freshest_exact` and `leave_group`. A `request` that is cut short is cancelled, and fails with `timed_out`.
 
 `resume` is now a stream of one state, which C gives as `hearsay_worker_begin_resume`. Go and Python only wait for it, and have lost their copies of "a state is sure".
+
+Each test that is named above was seen to fail on 0b717b7d.

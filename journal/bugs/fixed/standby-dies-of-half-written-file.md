@@ -23,3 +23,5 @@ Seen: the standby has exited, its last word is still `standing by`, and the mach
 A standby that has been ready tries again for 10 s, with one warning. If it ends without serving, for any reason but a kill, it prints `not standing by`. The unit's reload now reads the word `serving`, where any second line would do.
 
 Taking over with the last good file was rejected. The running agent may have followed an edit that only the standby's release refuses, and the standby would undo it.
+
+Each test that is named above was seen to fail on 0b717b7d.

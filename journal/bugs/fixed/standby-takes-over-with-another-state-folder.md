@@ -21,3 +21,5 @@ A standby made the state folder that its own file named, and nothing compared th
 A standby is ready only if the running agent holds the lock of the standby's own state folder. Paths cannot tell: in another container the same path may be another volume, and another path the same one.
 
 A plain start has no running agent to go by. It is refused if the run folder's `setup` names another state folder, unless the machine's incarnation record has been moved from there to the new one. At first it passed if it could not see the old folder, as another container cannot. After a boot the run folder is gone, and nothing shows the old folder: the machine then counts as one with an empty disk, as the manual says.
+
+Each test that is named above was seen to fail on 0b717b7d.

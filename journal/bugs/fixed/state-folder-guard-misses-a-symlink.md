@@ -18,3 +18,5 @@ Agents ran from `current/fleet.toml`. A deploy stopped them, pointed that link a
 ## Fix
 
 Each agent notes the real path in its run folder, as `kept-in`. A device and an inode would not tell where to look for the old state, and so would refuse a disk that was really replaced. After an agent of 0b717b7d there is no such note, and only a standby sees through a link.
+
+The test was seen to fail on the build before the fix.

@@ -23,3 +23,5 @@ A wait for room has the time at which it began as its place. The lookout tries t
 asyncio had the same fault by another cause: a task that was served sent again before those woken with it had run, and 24 tasks sent 1 to 216 each. Its next send now gives way first, and they sent 251 to 267. Goroutines were even already.
 
 A new send still tries once before it joins a line. Refusing it while others wait would stop sends to healthy channels behind a stuck one.
+
+Each test that is named above was seen to fail on 0b717b7d.

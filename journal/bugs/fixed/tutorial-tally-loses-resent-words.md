@@ -17,3 +17,5 @@ The program took any tag above its last. When the oldest words timed out, later 
 ## Fix
 
 It counts only the tag after its last, and rejects one that leaves a gap, as the example pipeline did already. The tutorial's two programs that keep state are now tested with many messages under way, and a crash.
+
+The first test was seen to fail with 0b717b7d's page.

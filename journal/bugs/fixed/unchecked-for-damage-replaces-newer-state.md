@@ -18,3 +18,5 @@ One flag both took an incomplete backup and overrode the guard, whose refusal wa
 ## Fix
 
 The override is a flag of its own, `--replace`.
+
+The test was seen to fail on the build before the fix.

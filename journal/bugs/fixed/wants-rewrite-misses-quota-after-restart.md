@@ -18,3 +18,5 @@ A rewrite was due half way from the log's tidy length to the quota, and a resume
 ## Fix
 
 Until an incarnation has trimmed the log, a rewrite is due from half the quota. Below that, any commit of a state within the manual's half still fits, so a restart always helps. Three quarters would have saved a few rewrites, and not given that.
+
+Each test that is named above was seen to fail on 0b717b7d.
