@@ -207,4 +207,5 @@ Where a later page has superseded all or part of one, the second column names it
 | [An independent check of 0.5.0](independent-check-0.5.0.md) | |
 | [The checks of release 0.5.0](release-0.5.0.md) | |
 | [Cases staged on the real programs for 0.5.0](staged-on-real-programs.md) | |
+| [Checking the first fixes after 0.5.0](checking-the-fixes-after-0.5.0.md) | |
 | [What earlier releases changed](earlier-releases.md) | |
