@@ -35,17 +35,32 @@ func main() {
 	running, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM, syscall.SIGINT)
 	defer stop()
 	// The fleet removes the workers of a machine that is away for long, and they must join again.
-	// Only the first opening takes over, or two processes of one name would do so in turn.
-	for isFirst := true; ; isFirst = false {
-		w := must(open(running, flag.Arg(1), flag.Arg(0), isFirst))
+	name, group := flag.Arg(1), flag.Arg(0)
+	for w := must(open(running, name, group, true)); w != nil; {
 		err := role(running, w)
 		w.Close(running) // It waits for no outcome, since sources send again whatever is cut short.
-		if !errors.Is(err, hearsay.ErrEvicted) {
-			check(err)
-			return
-		}
-		log.Print("opening again: ", err)
+		w = openAgain(running, name, group, err)
 	}
+}
+
+// openAgain gives nil unless the worker was evicted. Its machine may have to join again first, and
+// meanwhile refuses, or has no run folder. It does not take over, or two processes of one name would
+// do so in turn.
+func openAgain(running context.Context, name, group string, err error) (w *hearsay.Worker) {
+	if !errors.Is(err, hearsay.ErrEvicted) {
+		check(err)
+		return nil
+	}
+	for said := ""; err != nil && rest(running); w, err = open(running, name, group, false) {
+		if errors.Is(err, hearsay.ErrNameInUse) {
+			log.Fatal(err)
+		}
+		if err.Error() != said {
+			said = err.Error()
+			log.Print("opening again: ", said)
+		}
+	}
+	return w
 }
 
 // open moves the worker here, and to take over does so even from a machine that is unheard. If that

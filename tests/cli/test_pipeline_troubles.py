@@ -206,6 +206,17 @@ def test_it_comes_back_by_itself_after_the_fleet_has_removed_its_workers(rig, sh
     rig.assert_exact()
 
 
+def test_it_opens_again_only_once_its_machine_can_take_it(rig, shell):
+    (name,) = settle(rig, 1)
+    shell.agents["n0"].kill()
+    shell.agents["n0"].wait()
+    shutil.rmtree(f"{rig.run_dir}/n0")
+    rig.workers[name].wait_for(f"opening again: hearsay: cannot read {rig.run_dir}/n0")
+    rig.machine("n0")
+    rig.write()
+    rig.assert_exact()
+
+
 def test_a_query_that_cannot_be_read_is_refused(rig):
     settle(rig, 1)
     for query in ("prefix=api.a;env=prod", "prefix=disk.90%", "prefix=a&b", "prefix=a&prefix=b"):

@@ -3,7 +3,7 @@
 - Rank: 2
 - State: fixed
 - Found by: an independent tester (a model)
-- Test: `test_it_comes_back_by_itself_after_the_fleet_has_removed_its_workers`
+- Test: `test_it_comes_back_by_itself_after_the_fleet_has_removed_its_workers`, `test_it_opens_again_only_once_its_machine_can_take_it`
 - Cost: none
 
 ## How it showed
@@ -20,4 +20,6 @@ The aggregator and the gateway only asked questions and read outcomes, none of w
 
 Each pulse calls `BusyFor(0)`, which does. The process then opens its worker again, without `TakeOver`, so that two of one name do not evict each other in turn.
 
-Each test that is named above was seen to fail on 0b717b7d.
+The first fix opened only once, and ended if that failed. A removed machine must join again itself, and for 0.1 s refuses workers or has no run folder, so the first test failed now and then. It now tries at each pulse, unless the name runs elsewhere.
+
+The first test was seen to fail on 0b717b7d, and the second with the first fix.
