@@ -83,14 +83,6 @@ tl::unexpected<Error> explain_wait(View view, const Entrant& entrant, const Seat
         "witnesses answer: start or reconnect them, and have its supervisor back off",
         entrant.title));
   }
-  if (const Status status = ViewReader(view, nullptr).status(view.time_at(os::now()));
-      status.metric("record_life_admitted") == 0 && status.coverage.machines_heard < 3 &&
-      std::ranges::count(status.machines, true, &MachineStatus::witness) == 3) {
-    return site.no_agent(fmt::format(
-        "waits for a third machine before it opens {}, since two that have booted may have "
-        "forgotten a move: start one, or retire and write off one that is gone",
-        entrant.title));
-  }
   if (is_late(permit.moves)) {
     return site.no_agent(fmt::format(
         "waits for the witnesses to record incarnations for {}: start or reconnect them",

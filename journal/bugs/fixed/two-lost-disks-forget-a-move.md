@@ -19,4 +19,4 @@ They have the files, the disks and the silence of two that boot while the third 
 
 In a joinable fleet, a machine that is not named, and hears no witness that is, must hear three machines before its answers are reliable. The mark that `init` leaves excuses a first start, and so now stays until there is a record. The test failed without the fix, and the script holds with it.
 
-Waiting for the third disk before any worker opens would stop every such fleet, so [the second start](two-empty-founders-start-moved-worker.md) stays. Listing five founders rules it out for any two disks.
+Waiting for the third disk before any worker opens would stop every such fleet, so [the second start](../two-empty-founders-start-moved-worker.md) stays. Listing five founders rules it out for any two disks.

@@ -1,7 +1,5 @@
 #include "protocol/membership/handovers.hpp"
 
-#include "protocol/epochs/witnesses.hpp"
-
 namespace hearsay {
 
 Handovers::Handovers(Context& context, RecordService& record, IsTakenOver is_taken_over)
@@ -149,9 +147,6 @@ void Handovers::update() {
   }
   context_.stays.awaits_record =
       !context_.has_record && (!lacks_record_ || record_.is_catching_up());
-  // Two of three witnesses give an era, but once they have booted, both may have forgotten a move.
-  if (context_.needs_third_disk && context_.view.header->pulse.live().machines_heard < kSetSize)
-    context_.stays.awaits_record |= Witnesses(context_.fleet).all().size() == kSetSize;
   review_fresh();
   if (!fresh_.empty() && !std::exchange(awaits_entry_, true)) {
     record_.propose(NoChange(), context_.now + kSecond,

@@ -394,7 +394,7 @@ void Faults::read_log(const Computer& adviser, std::string_view line) {
     return machine.written_off && listed != nullptr && !listed->written_off &&
            (has(machine.name + ",") || has(machine.name + ")"));
   };
-  if (healed_ && has("copy that file to every machine") &&
+  if (healed_ && active_machines().size() < kSetSize && has("copy that file to every machine") &&
       std::ranges::any_of(cluster_.fleet.machines, is_lacked)) {
     timeline_.after(0, [this, index = adviser.index()] {
       deliver(cluster_.site.computers[index], cluster_.fleet);
