@@ -12,8 +12,8 @@ Eight independent testers (models) worked on the real programs. Each find has a 
 | Guards, loops, waiters and level 9 | 923f2a73 | 4 | 1 |
 | Rings, outlived commits and slow disks | 3539d971 | 10 | 6 |
 | Evidence, floors and contacts | a2d3d128 | 3 | 2 |
-| Seams, take-overs and write-offs | 6d33a37f | T7 |
-| Unsaved commits, the judge of copies and dead files | 0a001c5f | T8 |
+| Seams, take-overs and write-offs | 6d33a37f | 6 | 3 |
+| Unsaved commits, the judge of copies and dead files | 0a001c5f | 4 | 2 |
 
 The record had about 2.4 million messages and 60,000 saves, under kills, pauses, cuts, reboots, lost and rolled-back disks, clones and recoveries, and broke no rule. Spoilt records broke 136 of its checker's 147 rules. It left out most promises about clients, operating, memory and logs. That tester's five finds came from reading and from probes.
 
@@ -41,5 +41,5 @@ Not timed: logs, far links, and the smaller send buffers of a fleet of hundreds 
 
 ## What failed
 
-- A whole CI beside five builders and two testers had built under a fifth after 16 minutes, and was stopped. The first whole run then failed three fixed seeds and a test, which each part had passed alone.
+- A whole CI beside five builders and two testers had built under a fifth after 16 minutes, and was stopped. The first whole run then failed three fixed seeds, four tests and the upgrade. Most had passed with each part alone, and some had not been run.
 - Some tests of the simulator pass by luck of their course, on 0b717b7d too, so any change on the wire can fail them. With other values of `HEARSAY_RIG_SEED`, `LongCopies.BorrowMemoryForAFastLink` failed 15 of 34, `Overload.AnAgentThatIsSwampedAllAtOnceFailsNothing` 2 of 12, `NextOwner.IsNotTheSenderOfTheLastOnesSlowMessages` 3 of 20, and `Credit.DoesNotHoldUpUrgent...` 1 of 12. Those are not traced.

@@ -18,3 +18,5 @@ As for [its numbers](original-starts-below-its-clone.md), the original sees only
 ## A rule that was tried
 
 Waiting is safe in both histories, so `CloneDoubt` could also begin once most witnesses have been unheard for a second. The simulator's staged tests pass with that. It was not taken yet: a worker with a backlog could not restart behind any cut, or while most witnesses are down, and a reader that stays open on the original is not covered.
+
+[A trial](../trials/doubt-behind-a-cut.patch) of that rule broke no staged test that was run, but holds up any restart with a backlog behind a cut. The script was not run on it.

@@ -13,3 +13,5 @@ In a fleet that is not yet finalized, an operator writes a machine off with `--l
 ## Cause
 
 The key stays in the file until the next edit. The command should take it out once the write-off is in force.
+
+A tested fix waits as [a patch](../trials/lose-state-only-at-level-9.patch). Its page has to be joined with this one.
