@@ -43,7 +43,7 @@ class LoggingFleet {
     };
     if (!rig_.run_until(has_ended, 10 * kSecond) || !record) return std::nullopt;
     if (count < saved_) sim::violate("lost save", "{} of {} records are left", count, saved_);
-    appended_ = count;
+    last_read_ = count;
     return reader.head();
   }
 
@@ -62,6 +62,8 @@ class LoggingFleet {
       return false;
     const std::optional<LogHead> head = read_on(home());
     if (!head || !rig_.endpoint(kOwner).begin_log()) return false;
+    // Only here: a reader may pass over an unsaved commit, from which a live writer goes on.
+    appended_ = last_read_;
     writer_.emplace(room, *ring, *head, LogLimits());
     return true;
   }
@@ -98,6 +100,7 @@ class LoggingFleet {
   std::optional<LogWriter> writer_;
   Stamp last_commit_;
   // Counts of records.
+  std::size_t last_read_ = 0;
   std::size_t appended_ = 0;
   std::size_t committed_ = 0;
   std::size_t saved_ = 0;
