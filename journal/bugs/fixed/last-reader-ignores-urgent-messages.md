@@ -22,3 +22,5 @@ All go by both queues. Replies do not count, since the library reads them by its
 An urgent contact has room for a reading of one earlier incarnation of the sender, where an ordinary one has two. It notes when it has dropped one, and an answer about that is then `forgotten`, unless a ceiling proves it.
 
 **Two slips.** A nominee's claim could have more parts than an extract has room for, which ended its agent (seed 7613002). Urgent contacts were still folded with such a reading in them, which gave `forgotten` in a calm fleet (seed 7610122).
+
+Two parts of the fix are in the library: the sender's count of sends, and the reading of an earlier incarnation. So an answer about workers with the library of 0b717b7d can still name an earlier reader. A second reader (a model) found that by reading.
