@@ -82,7 +82,7 @@ TEST_F(Waiting, AFlushThatAnotherThreadHasEndedDoesNotTimeOut) {
   static std::atomic<bool> is_held;
   const auto rejecter = must(fleet.try_open(2, 30s, Confirm::individual));
   const MessageId unread = send(*worker, 1, "");
-  start([&] { std::ignore = worker->wait_for_outcome(unread, kNever); });
+  start([this, unread] { std::ignore = worker->wait_for_outcome(unread, kNever); });
   ASSERT_TRUE(wakes_twice(threads.front()));
   for (unsigned count = 0; count < kMessagesSent; ++count) send(*worker, 2, "");
   std::atomic<pthread_t> flusher{};
