@@ -22,7 +22,7 @@ The record had about 2.4 million messages and 60,000 saves, under kills, pauses,
 Second readers also went through the tests that the fixes had altered. These had become weaker, and were put back or made strict again: a longer time in `NextOwner`, fewer seeds at level 7, a log with no manifest that was restored in part, a `publish --replace` in cases that did not need it, and two tests of take-overs that the longer wait passed by itself.
 These are left: the simulated operator gives `loses_state` at every write-off, so no random run meets that guard. `Roster.ANewAgentWaits...` follows the rule of evidence, and so allows a shorter wait. The check `no evidence` needs most machines to be untroubled, and so missed [a sole judge](bugs/fixed/lossy-asker-is-sole-judge.md).
 
-Three failures were put down to a test. The simulated operator now copies a fleet file when the log says so, in a fleet of under three. The fuzzer's writer no longer goes on from a reader's count. The upgrade test builds the last release's recorder and checker from today's sources, since that recorder notes no reading of a request.
+Seed 444 met [an open bug](bugs/unbooted-refounding-ignores-write-offs.md), round which the simulated operator now takes the manual's way. Three failures were put down to a test. The simulated operator now copies a fleet file when the log says so, in a fleet of under three. The fuzzer's writer no longer goes on from a reader's count. The upgrade test builds the last release's recorder and checker from today's sources, since that recorder notes no reading of a request.
 
 ## What they cost in speed
 

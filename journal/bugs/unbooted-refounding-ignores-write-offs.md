@@ -11,8 +11,10 @@
 
 Three machines of five had empty state folders, but had not booted. The other two were written off in every file. The record stayed at entry 0, and the log went on asking for the write-offs: 5 of 5, and as often before that fix. With the three rebooted, the restore worked.
 
-The cause is inferred, not traced: the fleet in force comes from the run folder, and only an entry changes that.
+Seed 444 met it too, and showed the cause: the fleet in force comes from the run folder, and only an entry changes that.
 
 ## Left to try
 
-With no record on the disk, take the file's write-offs into the fleet in force. The find came too late for an attempt.
+With no record on the disk, take the file's write-offs into the fleet in force.
+
+[A trial](../trials/write-offs-without-a-record.patch) does that for machines that are already retired. Seed 444 then founds its fleet, but fails `unreliable` a second later, with a needless `awaited` that is not traced. So the simulated operator reboots such a machine, as the manual says, in a fleet of under three. Delete that step from `Faults::read_log` with the fix.

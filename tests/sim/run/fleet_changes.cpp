@@ -394,8 +394,16 @@ void Faults::read_log(const Computer& adviser, std::string_view line) {
     return machine.written_off && listed != nullptr && !listed->written_off &&
            (has(machine.name + ",") || has(machine.name + ")"));
   };
-  if (healed_ && active_machines().size() < kSetSize && has("copy that file to every machine") &&
-      std::ranges::any_of(cluster_.fleet.machines, is_lacked)) {
+  const bool is_small_founding =
+      healed_ && active_machines().size() < kSetSize && has("copy that file to every machine");
+  // The manual's restore has a machine that lost its disk, but has not booted, reboot first. See
+  // journal/bugs/unbooted-refounding-ignores-write-offs.md.
+  if (is_small_founding && adviser.agent() != nullptr &&
+      adviser.agent()->record().current().entry == 0 && adviser.agent()->record().has_regressed()) {
+    timeline_.after(
+        0, [this, index = adviser.index()] { power_cycle(cluster_.site.computers[index], 0); });
+  }
+  if (is_small_founding && std::ranges::any_of(cluster_.fleet.machines, is_lacked)) {
     timeline_.after(0, [this, index = adviser.index()] {
       deliver(cluster_.site.computers[index], cluster_.fleet);
     });
